@@ -11,7 +11,7 @@ Lettuce subscribes at no new node, but keeps its connection to any that is liste
 
 **Not chosen.** Stand-ins that go on for good would repeat the events for every client that simply reconnects.
 
-**Cost.** Lettuce sends a few commands, such as `SCRIPT LOAD`, to every listed node, and those fail while one is down, as in Redis Cluster. So only hosts that hear notifications are shown it.
+**Cost.** Lettuce sends a few commands, such as `SCRIPT LOAD`, to every listed node, and those fail while one is down, as in Redis Cluster. So only hosts that hear notifications, or [may be about to](lettuce-went-deaf-after-close-restarts.md), are shown it.
 A marker cannot know which list its client has by now. It sends the events of every home that has been missing since the client subscribed, and so may repeat some.
 
 **Tests.** `a_marker_sends_the_notifications_of_a_home_that_its_list_lacks_once_that_is_back` and `only_a_lettuce_that_hears_notifications_is_told_of_a_home_that_is_away`.

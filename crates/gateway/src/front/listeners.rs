@@ -9,6 +9,7 @@ use resp::Reply;
 use super::Front;
 use crate::event::{ClientId, Entrance};
 use crate::node::Node;
+use crate::node::notified::Takeover;
 use crate::node::pubsub::{Loss, Subscriber};
 use crate::node::topology::Topology;
 
@@ -30,8 +31,8 @@ impl Front {
         if node.pubsub.is_idle() {
             return node.notified.forget();
         }
-        if node.notified.review(&node.server.config, &node.shards) {
-            self.close_notified(now, node);
+        if let Some(takeover) = node.notified.review(&node.server.config, &node.shards) {
+            self.close_notified(now, takeover, node);
         }
         let is_patient = |id| self.clients.get(&id).is_some_and(|it| it.is_patient_subscriber());
         let losses = node.pubsub.advance(now, &mut node.shards, is_patient);
@@ -40,10 +41,12 @@ impl Front {
     }
 
     /// Closes the cluster clients' subscribers to notifications, since another master sends some of theirs.
-    pub fn close_notified(&mut self, now: Duration, node: &mut Node) {
+    pub fn close_notified(&mut self, now: Duration, takeover: Takeover, node: &mut Node) {
+        // One whose first `SUBSCRIBE` still waits has chosen its masters without the new one too.
+        let is_affected = |it: &Subscriber| it.has_begun() || takeover == Takeover::NewMaster;
         for id in node.pubsub.clients() {
             if self.clients.get(&id).is_some_and(|it| it.profile.entrance == Entrance::Cluster)
-                && node.pubsub.subscriber(id).is_some_and(|it| it.has_begun() && is_notified(it))
+                && node.pubsub.subscriber(id).is_some_and(|it| is_affected(it) && is_notified(it))
             {
                 self.close_subscriber(now, id, Loss::Gap, node);
             }
@@ -57,11 +60,11 @@ impl Front {
         self.next_channel_review = now + SHARD_CHANNEL_INTERVAL;
         let subscribers = node.pubsub.clients().into_iter();
         let profiles = subscribers.filter_map(|id| Some(&self.clients.get(&id)?.profile));
-        node.server.notified_lettuces = profiles
+        let lettuces = profiles
             .filter(|it| it.entrance.is_cluster() && it.is_lettuce())
             .filter(|it| node.pubsub.subscriber(it.id).is_some_and(is_notified))
-            .map(|it| it.peer.ip())
-            .collect();
+            .map(|it| it.peer.ip());
+        node.server.notified_lettuces.review(SHARD_CHANNEL_INTERVAL, lettuces);
         self.review_shard_channels(now, node);
     }
 

@@ -15,7 +15,7 @@
 //! old_lists     whether such a client's list of masters lacks one
 //! pubsub        the subscriptions, and their messages
 //! absences      the homes that such lists have lacked
-//! notified      the slots whose notifications cluster clients get here
+//! notified      the slots whose notifications cluster clients get here, and (notified_lettuces) which hosts hear them
 //! tracking      the keys that clients have cached
 //! monitors      the connections that watch all commands
 //! courier       the steps of a move, on a replica's behalf
@@ -31,6 +31,7 @@ pub mod latency;
 pub mod load;
 pub mod monitors;
 pub mod notified;
+mod notified_lettuces;
 mod old_lists;
 pub mod pubsub;
 pub mod releaser;

@@ -3,22 +3,33 @@
 //! A cluster client subscribes at every master, so each notification must come from only one. That is the home of the
 //! key's shard, or a stand-in while the home is absent. A home that only lags keeps its slots, since it still has subscribers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ShardId, SlotSet};
 
 use super::pubsub::Origin;
-use super::topology::slots_here;
+use super::topology::{slots_here, usual_masters};
 use crate::config::Config;
 use crate::shards::{Health, Owners, Shards};
+
+/// Why another master sends some of the notifications that a subscriber has had, or expects.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Takeover {
+    /// Some home has been away, and is back.
+    Absence,
+    /// A node has got its first slots, so no client subscribes there yet. Other moves are between masters that it hears.
+    NewMaster,
+}
 
 #[derive(Default)]
 pub struct Notified {
     slots: SlotSet,
     /// For each shard whose home is present, whether that is this node.
     homes: BTreeMap<ShardId, bool>,
-    /// What they follow from: the version of the slot map, and each shard's home. Empty until the first review.
-    version: u32,
+    masters: BTreeSet<String>,
+    /// What they follow from: the version of the slot map with whether any shard has been heard, and each shard's home.
+    version: (u32, bool),
+    /// Empty until the first review.
     health: Vec<Health>,
 }
 
@@ -45,9 +56,9 @@ impl Notified {
         self.health.clear();
     }
 
-    /// Follows moves and failures. Returns whether a home has come back, and has taken slots from this node.
-    pub fn review(&mut self, config: &Config, shards: &Shards) -> bool {
-        let Some(directory) = &config.directory else { return false };
+    /// Follows moves and failures. Tells of a new master, or of a home that has come back and taken slots from this node.
+    pub fn review(&mut self, config: &Config, shards: &Shards) -> Option<Takeover> {
+        let directory = config.directory.as_ref()?;
         let health = || {
             shards.iter().enumerate().map(|(id, shard)| {
                 let is_here =
@@ -56,9 +67,9 @@ impl Notified {
                 if is_present { Health::Writable } else { Health::Absent }
             })
         };
-        let version = shards.owners().version();
+        let version = (shards.owners().version(), shards.owners().is_informed());
         if version == self.version && health().eq(self.health.iter().copied()) {
-            return false;
+            return None;
         }
         let health = Vec::from_iter(health());
         let slots = slots_here(directory, &health, shards.map());
@@ -67,7 +78,11 @@ impl Notified {
         let homes = present
             .filter_map(|it| Some((it, directory.homes[it]?.node == directory.me)))
             .collect();
-        let old = std::mem::replace(self, Notified { slots, homes, version, health });
-        has_returned && !old.slots.is_subset(&self.slots)
+        let masters = usual_masters(directory, shards);
+        let old = std::mem::replace(self, Notified { slots, homes, masters, version, health });
+        if !old.health.is_empty() && !self.masters.is_subset(&old.masters) {
+            return Some(Takeover::NewMaster);
+        }
+        (has_returned && !old.slots.is_subset(&self.slots)).then_some(Takeover::Absence)
     }
 }

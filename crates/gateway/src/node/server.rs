@@ -1,8 +1,6 @@
 //! What a gateway knows of its own node, for commands such as `INFO` to show.
 
-use std::collections::BTreeSet;
 use std::collections::VecDeque;
-use std::net::IpAddr;
 
 use crate::config::Config;
 use crate::event::Search;
@@ -11,6 +9,7 @@ use crate::node::error_counts::ErrorCounts;
 use crate::node::latency::Latencies;
 use crate::node::load::Sampler;
 use crate::node::monitors::Monitors;
+use crate::node::notified_lettuces::NotifiedLettuces;
 use crate::node::old_lists::GivenLists;
 use crate::node::slowlog::SlowLog;
 use crate::node::tracking::Tracking;
@@ -30,8 +29,7 @@ pub struct Server {
     pub tracking: Tracking,
     pub node_info: NodeInfo,
     pub lists: GivenLists,
-    /// The hosts from which Lettuce's cluster client subscribes to notifications.
-    pub notified_lettuces: BTreeSet<IpAddr>,
+    pub notified_lettuces: NotifiedLettuces,
     /// Those that the gateway's caller has yet to take.
     pub searches: VecDeque<Search>,
     /// Each shard whose nearest replica has yet to be told that it may start without another, or without a peer.
@@ -41,6 +39,7 @@ pub struct Server {
 impl Server {
     pub fn new(config: Config, calls: CallCounts) -> Server {
         Server {
+            notified_lettuces: NotifiedLettuces::new(&config),
             config,
             stats: Stats::default(),
             calls,
@@ -52,7 +51,6 @@ impl Server {
             tracking: Tracking::default(),
             node_info: NodeInfo::new(),
             lists: GivenLists::default(),
-            notified_lettuces: BTreeSet::new(),
             searches: VecDeque::new(),
             excuses: Vec::new(),
         }

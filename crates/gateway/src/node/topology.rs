@@ -160,6 +160,13 @@ pub fn slots_here(directory: &Directory, health: &[Health], map: &SlotMap) -> Sl
     all.filter(|it| it.node == directory.me).map(|it| it.slots).collect()
 }
 
+/// The names of the nodes that would be masters if all were well.
+pub fn usual_masters(directory: &Directory, shards: &Shards) -> BTreeSet<String> {
+    let health = Vec::from_iter(shards.iter().map(|_| Health::Writable));
+    let all = assign(directory, &health, &advertised_map(shards)).into_iter();
+    all.map(|it| directory.nodes[it.node].name.clone()).collect()
+}
+
 /// The gateway's map, with a token slot for each added shard that it has not heard. So a list that is given just after
 /// a start also has a keeper of that shard, and its home or a marker.
 fn advertised_map(shards: &Shards) -> Cow<'_, SlotMap> {

@@ -213,6 +213,61 @@ fn a_subscriber_that_lags_behind_a_move_neither_misses_nor_repeats_a_notificatio
 }
 
 #[test]
+fn a_subscriber_to_notifications_is_disconnected_once_when_there_is_a_new_master() {
+    let mut script = Script::new(super::resized_feeds::plan(1));
+    script.call_at(1, "CONFIG SET notify-keyspace-events E$");
+    script.add_shard(vec![3, 4, 5]);
+    (0..3).for_each(|node| assert!(script.reload(node)));
+    for node in 3..6 {
+        script.install_file(node);
+        script.start(node);
+        script.add_to_balancer(node);
+    }
+    script.wait(8000);
+    let subscribe = ["SUBSCRIBE __keyevent@0__:set"];
+    let early = script.master(0, &subscribe);
+    let other = script.master(0, &["SUBSCRIBE news"]);
+    let plain = script.subscriber(0, "subscribe", &["__keyevent@0__:set".into()]);
+    script.move_slot_of("a", 0, 1);
+    assert!(!script.is_open(early), "it must learn that it no longer gets them all");
+
+    let lines = [0, 3].map(|node| script.master(node, &subscribe));
+    script.move_slot_of("b", 0, 1);
+    for key in ["a", "b", "c"] {
+        assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
+        let heard = lines.map(|line| script.heard_within(line, 500)).concat();
+        assert_eq!(heard, [format!("message __keyevent@0__:set {key}")]);
+    }
+    assert!(lines.into_iter().chain([other, plain]).all(|line| script.is_open(line)));
+}
+
+#[test]
+fn lettuce_is_told_of_a_home_that_is_away_while_it_may_be_about_to_subscribe_again() {
+    for is_restart in [true, false] {
+        let mut script = Script::new(plan());
+        script.wait(4000);
+        let name = "CLIENT SETINFO LIB-NAME Lettuce";
+        let greeting = ["HELLO 3", name, "SUBSCRIBE __keyevent@0__:set"];
+        let [subscriber, home] = [0, 3].map(|node| script.master(node, &greeting));
+        let id = script.call(home, "CLUSTER MYID");
+        script.crash(3, Crash::Kill);
+        script.wait(1000);
+        if is_restart {
+            script.crash(0, Crash::Kill);
+            script.start(0);
+        } else {
+            script.call(subscriber, "UNSUBSCRIBE");
+        }
+        for is_told in [true, false] {
+            script.wait(35_000);
+            let asker = if is_restart { script.master(0, &[name]) } else { subscriber };
+            let nodes = script.call(asker, "CLUSTER NODES");
+            assert_eq!(nodes.contains(&id), is_told, "restart: {is_restart}");
+        }
+    }
+}
+
+#[test]
 fn only_ioredis_loses_a_shard_channel_whose_slot_is_advertised_elsewhere() {
     let mut script = Script::new(plan());
     let channel = script.tag(0);
