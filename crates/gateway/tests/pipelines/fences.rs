@@ -123,8 +123,10 @@ fn a_write_is_refused_if_only_its_beginning_came_before_the_error() {
 
 #[test]
 fn a_strict_pipeline_ends_at_a_write_that_the_gateway_refuses() {
-    let large = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{}", 17 << 20, "x".repeat(17 << 20));
+    let large = oversized("SET k @");
     let cases = [
+        (format!("MULTI\r\n{large}\r\nEXEC"), true),
+        (format!("MULTI\r\n{large}\r\nDISCARD"), false),
         (large, true),
         (format!("LMOVE {FIRST} {SECOND} LEFT LEFT"), true),
         (format!("MULTI\r\nINCR {FIRST}\r\nWB.HOLD 1\r\nEXEC"), true),
@@ -188,6 +190,15 @@ fn a_write_that_is_too_large_to_parse_stops_the_later_writes_to_its_slot() {
         rig.increment(client, FIRST);
         assert!(rig.wait(client, 5).is_empty() && has_written(&rig));
     }
+}
+
+#[test]
+fn a_mistyped_transaction_stops_no_later_write() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, &format!("MULTI\r\nINCR {FIRST} 1 2\r\nEXEC\r\nINCR {FIRST}\r\n"));
+    assert_eq!(rig.wait(client, 300).last().unwrap(), "-EXECABORT");
+    assert!(has_written(&rig));
 }
 
 #[test]

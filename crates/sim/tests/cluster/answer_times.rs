@@ -64,6 +64,32 @@ fn add_fault(history: &mut History, trouble: Trouble, call: CallId, ago: u64) {
 }
 
 #[test]
+fn only_a_command_for_another_shard_may_wait_for_a_watched_transaction() {
+    let plan = Plan::new(2, 4);
+    let is_neighbour = |it: &String| it != "{0}" && plan.shard_of(it) == plan.shard_of("{0}");
+    let near = (0..).map(|it| format!("{{{it}}}")).find(is_neighbour).unwrap();
+    for (tag, verdict) in [("{2}", Ok(())), (&near, LATE)] {
+        for between in [read(format!("MGET {tag}a")), write(format!("APPEND {tag}a 2,"))] {
+            let mut script = Script::new(plan.clone());
+            let client = script.client(0);
+            script.wait(12_000);
+            script.ask(client, Ask::Watch("{0}a".into()));
+            let guard = Some(script.history.calls.len());
+            script.ask(client, read("GET {0}a"));
+            let watched = Ask::Transaction { guard, commands: vec!["APPEND {0}a 1,".into()] };
+            let calls = script.send(client, vec![watched, between, write("APPEND {0}b 3,")]);
+            script.wait(3000);
+            script.wind_down().unwrap();
+            let run = Run { history: script.history.clone(), plan: plan.clone(), calls };
+            assert_eq!(run.verdict(|_| {}), Ok(()));
+            let (commit, last) = (run.time_of(run.calls.start), run.calls.end - 1);
+            let wait = (2 * commit).saturating_sub(run.time_of(last));
+            assert_eq!(run.verdict(|it| delay(it, last, wait)), verdict, "{tag}");
+        }
+    }
+}
+
+#[test]
 fn a_write_that_takes_two_commits_is_named_in_every_region() {
     for node in 0..4 {
         let run = Run::of(node, 0, [write("SET {2}e 1 PX 50"), write("RPUSH {0}q i1")]);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use replica::{Step, StepKind};
-use waybill_sim::system::history::{Answer, Ask, Clocks, Reads};
+use waybill_sim::system::history::{Answer, Ask, Clocks, Reads, Subscription, TopicKind};
 use waybill_sim::system::judge::judge_history;
 use waybill_sim::system::troubles::Trouble;
 use waybill_sim::system::{History, Plan};
@@ -480,6 +480,66 @@ fn a_refusal_behind_an_oom_needs_that_oom() {
     let error =
         "TRYAGAIN not applied: an earlier write of this pipeline to the same slot found no room";
     assert_eq!(judge_error(write("APPEND {0}a never,"), error, |_, _| {}), Err("no errors"));
+}
+
+#[test]
+fn oom_for_a_pop_is_named_though_its_shard_is_full() {
+    let full = |history: &mut History, _| history.note_memory(1, 3, Duration::ZERO, true);
+    assert_eq!(judge_error(write("RPUSH {0}q never"), "OOM", full), Ok(()));
+    assert_eq!(judge_error(write("LPOP {0}q"), "OOM", full), Err("no errors"));
+}
+
+#[test]
+fn an_oom_that_only_follows_another_excuses_no_third() {
+    let chain = |length: usize| {
+        let (mut script, mut failed) = (Script::new(Plan::new(1, 3)), Vec::new());
+        let client = script.client(0);
+        script.wait(5000);
+        for _ in 0..length {
+            failed.push(script.send(client, vec![barrier()]).start);
+            script.wait(200);
+        }
+        script.wait(1000);
+        script.wind_down().unwrap();
+        let mut history = script.history.clone();
+        history.note_memory(0, 0, Duration::ZERO, true);
+        history.note_memory(0, 0, history.calls[failed[0]].sent - millis(900), false);
+        for id in failed {
+            let call = &mut history.calls[id];
+            call.ask = write("APPEND {0}a never,");
+            call.answer = Some((call.sent + millis(300), Answer::Error("OOM".into())));
+        }
+        let plan = Plan { max_memory: 1 << 30, ..script.plan().clone() };
+        judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+    };
+    assert_eq!([chain(2), chain(3)], [Ok(()), Err("no errors")]);
+}
+
+#[test]
+fn only_a_subscription_that_is_older_than_an_outage_may_end_with_its_connection() {
+    let (sound, plan) = sound_history();
+    let down = sound.calls.last().unwrap().answered() + millis(1000);
+    let dropped = |sent| {
+        let mut history = sound.clone();
+        history.has_faults = true;
+        (3..5).for_each(|node| history.troubles.note(Trouble::Away(node), down..Duration::MAX));
+        let mut line = history.connections[history.calls[find(&sound, "APPEND {0}b")].connection];
+        (line.ended, line.is_dropped) = (Some(down + millis(6000)), true);
+        history.broadcasts.subscriptions.push(Subscription {
+            connection: history.connections.len(),
+            kind: TopicKind::Channel,
+            topic: "news".into(),
+            sent,
+            begun: Some(sent + millis(200)),
+            end_sent: Some(down + millis(5000)),
+            ended: None,
+            received: Vec::new(),
+            missed: Vec::new(),
+        });
+        history.connections.push(line);
+        judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+    };
+    assert_eq!([down - millis(500), down + millis(4000)].map(dropped), [Ok(()), Err("no errors")]);
 }
 
 #[test]

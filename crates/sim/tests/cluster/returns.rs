@@ -158,6 +158,45 @@ fn a_job_that_goes_back_does_not_outlive_its_list() {
     }
 }
 
+fn keep_listed(history: &mut History) {
+    returned(history).clear();
+    let entry = ["1", "i1", "0", "n0", "undelivered"].map(|it| Answer::Text(it.into()));
+    let listing = history.calls.iter_mut().rfind(|it| it.ask == Ask::Unclaimed("{0}q".into()));
+    listing.unwrap().answer.as_mut().unwrap().1 = Answer::List(vec![Answer::List(entry.into())]);
+}
+
+#[test]
+fn the_judge_names_a_job_that_stays_listed_for_an_end_that_its_list_no_longer_had() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let (producer, worker) = (script.client(1), script.client(0));
+    for command in ["RPUSH {0}q i1", "RPUSH {0}q i2", "PEXPIRE {0}q 4000"] {
+        script.ask(producer, write(command));
+    }
+    script.send(worker, vec![write("BLPOP {0}q {0}1 5")]);
+    script.wait(20);
+    script.hang_up(worker, true);
+    script.wait(40);
+    script.cut_off(0);
+    script.wait(2000);
+    assert_eq!(script.ask(producer, write("PERSIST {0}q")), "1");
+    assert_eq!(script.ask(producer, write("LPOP {0}q")), "i2");
+    script.wait(7000);
+    script.heal();
+    script.wait(12_000);
+    script.wind_down().unwrap();
+    let mut history = script.history.clone();
+    assert_eq!(judge_history(&history, script.plan()).unwrap().returned, 1);
+    keep_listed(&mut history);
+    let audit = history.audit;
+    for (_, answer) in history.calls[audit..].iter_mut().filter_map(|it| it.answer.as_mut()) {
+        if answer.to_string() == "[i1]" {
+            *answer = Answer::List(Vec::new());
+        }
+    }
+    let stays = judge_history(&history, script.plan()).unwrap_err().detail;
+    assert!(stays.contains("has not gone back"), "{stays}");
+}
+
 #[test]
 fn the_judge_names_a_job_that_stays_listed_before_its_list_has_ended_or_prolongs_that() {
     let mut script = Script::new(Plan::new(1, 3));
@@ -174,13 +213,7 @@ fn the_judge_names_a_job_that_stays_listed_before_its_list_has_ended_or_prolongs
         judge_history(&history, script.plan()).unwrap_err().detail
     };
     assert!(verdict(|it| returned(it)[0].1 = Some(millis(4000))).contains("gave its key"));
-    let stays = verdict(|history| {
-        returned(history).clear();
-        let entry = ["1", "i1", "0", "n0", "undelivered"].map(|it| Answer::Text(it.into()));
-        let listing = history.calls.iter_mut().rfind(|it| it.ask == Ask::Unclaimed("{0}q".into()));
-        listing.unwrap().answer.as_mut().unwrap().1 =
-            Answer::List(vec![Answer::List(entry.into())]);
-    });
+    let stays = verdict(keep_listed);
     assert!(stays.contains("has not gone back"), "{stays}");
 }
 

@@ -1,5 +1,6 @@
 //! A local cluster of real processes for one test, on free ports and in a temporary folder.
 
+pub mod relay;
 pub mod watching;
 
 use std::net::TcpStream;

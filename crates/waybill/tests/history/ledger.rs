@@ -1,10 +1,13 @@
 //! What the subcommands make of the entries of workers that died with their replies unread.
 
+use std::process::Command;
+
 use lab::Client;
 use resp::Reply;
 
 use super::{history, json_lines, patient_client, waybill};
-use crate::common::{TestCluster, call, eventually};
+use crate::common::relay::{config_through, relay};
+use crate::common::{TestCluster, WAYBILL, call, eventually};
 
 /// Has a worker send these pops, and die once the last key is gone.
 fn strand(cluster: &TestCluster, client: &mut Client, keys: &[String]) {
@@ -23,7 +26,7 @@ fn strand(cluster: &TestCluster, client: &mut Client, keys: &[String]) {
 }
 
 #[test]
-fn the_keys_past_a_shards_first_thousand_are_listed_too() {
+fn the_keys_past_a_shards_first_thousand_are_listed_and_requeued_too_or_that_is_a_failure() {
     let cluster = TestCluster::start(1);
     let mut client = patient_client(&cluster, "eu");
     let keys = Vec::from_iter((0..1001).map(|it| format!("driver:{it}")));
@@ -33,6 +36,27 @@ fn the_keys_past_a_shards_first_thousand_are_listed_too() {
     strand(&cluster, &mut client, &keys);
     let printed = waybill(&cluster, "unclaimed --json");
     assert_eq!((printed.code, json_lines(&printed.output).len()), (0, keys.len()));
+
+    let is_search = |sent: &[u8], _: &_| sent.windows(10).any(|it| it == b"WB.HISTORY");
+    let searchless = relay(vec![cluster.addr("us-east-0").unwrap()], is_search, |_| {});
+    let config = config_through(&cluster, searchless);
+    for words in ["unclaimed", "unclaimed --requeue --state in-doubt --through ap-0"] {
+        let mut command = Command::new(WAYBILL);
+        command.args(words.split(' ')).args(["--node", "us-east-0", "--config"]).arg(&config);
+        let cut = command.output().unwrap();
+        let errors = String::from_utf8_lossy(&cut.stderr);
+        assert!(
+            cut.status.code() == Some(1) && errors.contains("only its first 1000 lists"),
+            "{errors}"
+        );
+    }
+
+    let exists = format!("exists {}", keys.join(" "));
+    for (node, requeued) in [("ap-0", 0), ("eu-0", 1001)] {
+        let requeue = format!("unclaimed --requeue --state in-doubt --through {node}");
+        eventually("a requeue", || (waybill(&cluster, &requeue).code == 0).then_some(()));
+        assert_eq!(call(&mut client, &exists), Reply::Integer(requeued));
+    }
 }
 
 #[test]

@@ -1,12 +1,11 @@
 //! What `import` and `restore-keys` write: all of a key, and nothing once they have ended.
 
 use std::fs;
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, mpsc};
-use std::thread;
 
 use lab::Client;
 use resp::Reply;
@@ -14,53 +13,8 @@ use resp::Reply;
 use super::contents::{assert_same, contents, push_numbers, run};
 use super::redis::{Redis, intercept};
 use super::{assert_says, exported, import};
+use crate::common::relay::{config_through, relay};
 use crate::common::{TestCluster, WAYBILL, call, eventually};
-
-/// Relays each connection to the next of `servers`. One is closed towards its client as soon as
-/// `keeps` takes what the client has sent, with the socket to the server. `delays` sees each reply first.
-fn relay(
-    servers: Vec<SocketAddr>,
-    keeps: impl Fn(&[u8], &TcpStream) -> bool + Clone + Send + 'static,
-    delays: impl Fn(&[u8]) + Clone + Send + 'static,
-) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let pass_on = move |client: TcpStream, server| {
-        let server = TcpStream::connect(server)?;
-        let (mut replies, mut caller) = (server.try_clone()?, client.try_clone()?);
-        thread::spawn(move || {
-            let mut buffer = vec![0; 1 << 16];
-            while let length @ 1.. = replies.read(&mut buffer)? {
-                delays(&buffer[..length]);
-                caller.write_all(&buffer[..length])?;
-            }
-            io::Result::Ok(())
-        });
-        let mut buffer = vec![0; 1 << 16];
-        while let length @ 1.. = (&client).read(&mut buffer)? {
-            if keeps(&buffer[..length], &server) {
-                return client.shutdown(Shutdown::Both);
-            }
-            (&server).write_all(&buffer[..length])?;
-        }
-        server.shutdown(Shutdown::Both)
-    };
-    thread::spawn(move || {
-        for (client, server) in listener.incoming().flatten().zip(servers.into_iter().cycle()) {
-            let pass_on = pass_on.clone();
-            thread::spawn(move || pass_on(client, server));
-        }
-    });
-    address
-}
-
-/// A cluster file whose first node is reached through a relay.
-fn config_through(cluster: &TestCluster, relay: SocketAddr) -> PathBuf {
-    let (node, path) = (cluster.addr("us-east-0").unwrap(), cluster.config_path());
-    let (file, config) = (fs::read_to_string(&path).unwrap(), path.with_file_name("relayed.toml"));
-    fs::write(&config, file.replace(&format!("\"{node}\""), &format!("\"{relay}\""))).unwrap();
-    config
-}
 
 /// Keeps back the first write to the key `it`, as the socket of a paused node would.
 struct LateWrite {

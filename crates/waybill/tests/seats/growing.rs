@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use node::news::Relay;
+use node::news::message::Ask;
+
 use super::applying::Operator;
 use super::*;
 
@@ -128,6 +131,22 @@ fn a_late_spare_does_not_remove_a_restored_shard_even_after_a_restart() {
     cluster.kill("all").unwrap();
     cluster.start("all").unwrap();
     await_health(&cluster);
+    assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
+}
+
+/// The file follows the restoration, so nothing drops it before the nodes judge it.
+#[test]
+fn news_does_not_remove_the_only_shard_that_serves() {
+    let cluster = undo_a_removal("all");
+    eventually("one file", || nodes(&cluster).iter().all(|it| it["revision"] == 1).then_some(()));
+    let text = fs::read_to_string(cluster.dir().join("own.toml")).unwrap();
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    let removal = cluster::Edition { revision: 3, time, text, ..Default::default() };
+    let (config, login) = (node::news::locate(&cluster.config_path()).unwrap(), Default::default());
+    Relay::new(&config, &login).unwrap().ask("eu-spare-0", Ask::Publish(removal)).unwrap();
+    for name in ["us-east-0", "us-west-0", "eu-0", "ap-0"] {
+        await_line(&cluster, name, "was not taken up: it removes shard 0");
+    }
     assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
 }
 

@@ -3,9 +3,11 @@
 //! A call's time counts from its sending, and not from the reply ahead of it. Otherwise a shared connection
 //! could fall further and further behind, by a little for each call.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::model::{Model, tried_as_read};
+use super::ownership::believed_owners;
 use super::pace::Pace;
 use super::pipelines::only_slot;
 use crate::system::history::{Answer, Ask, Call, CallId};
@@ -57,16 +59,16 @@ struct Schedule<'a> {
 
 /// Until when the earlier calls of a connection can hold up the next.
 #[derive(Default)]
-struct Ahead {
+struct Ahead<'a> {
     /// The answer to the last call that holds up all behind it.
     barrier: Duration,
     write_leaves: Duration,
     write_answered: Duration,
     /// The end of the reads since the last write, if they stay out of the log.
     reads_end: Duration,
-    /// The slot and the answer of the last watched transaction. That may wait for its turn, so no command elsewhere goes sooner,
+    /// The last watched transaction. That may wait for its turn, so no command for another shard goes before its answer,
     /// nor any write behind one.
-    watched: (Option<u16>, Duration),
+    watched: Option<&'a Call>,
     is_strict: bool,
 }
 
@@ -100,10 +102,12 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    fn schedule(&self, id: CallId, pace: Pace, ahead: &mut Ahead) -> Schedule<'a> {
+    fn schedule(&self, id: CallId, pace: Pace, ahead: &mut Ahead<'a>) -> Schedule<'a> {
         let call = &self.history.calls[id];
         let pace = pace.with_delay(self.history.request_delay_in(call.sent..call.answered()));
         let mut leaves = call.sent.max(ahead.barrier) + pace.intake;
+        let watched = ahead.watched.filter(|it| self.may_go_elsewhere(call, it));
+        let turn_is_over = watched.map_or(Duration::ZERO, Call::answered);
         let returns;
         if is_write(call) {
             // A script is first loaded in the other shards, and an id is first bound in its own.
@@ -112,9 +116,7 @@ impl<'a> Judge<'a> {
             }
             leaves =
                 leaves.max(if ahead.is_strict { ahead.write_answered } else { ahead.write_leaves });
-            if only_slot(self.model, call).is_none_or(|it| Some(it) != ahead.watched.0) {
-                leaves = leaves.max(ahead.watched.1);
-            }
+            leaves = leaves.max(turn_is_over);
             let follows_write = leaves < ahead.write_answered;
             leaves = if follows_write { leaves } else { leaves.max(ahead.reads_end) };
             let changes = if call.sent < ahead.write_answered {
@@ -138,16 +140,14 @@ impl<'a> Judge<'a> {
             if matches!(call.ask, Ask::Transaction { guard: Some(_), .. })
                 && self.plan.all_shards() > 1
             {
-                ahead.watched = (only_slot(self.model, call), call.answered());
+                ahead.watched = Some(call);
             }
         } else {
             leaves = leaves.max(ahead.write_answered);
             // An answer that is older than the one ahead of it is read again.
             returns = leaves + 2 * pace.read;
             ahead.reads_end = returns.min(call.answered());
-            if self.reads_beyond(call, ahead.watched.0) {
-                ahead.write_leaves = ahead.write_leaves.max(ahead.watched.1);
-            }
+            ahead.write_leaves = ahead.write_leaves.max(turn_is_over);
         }
         ahead.is_strict |= call.ask.begins_strict_pipeline();
         let is_flush = matches!(call.ask, Ask::Flush { .. }) && self.plan.all_shards() > 1;
@@ -160,10 +160,21 @@ impl<'a> Judge<'a> {
         Schedule { call, leaves, returns }
     }
 
-    fn reads_beyond(&self, call: &Call, slot: Option<u16>) -> bool {
-        let Ask::Read(text) = &call.ask else { return false };
-        let mut keys = history::Command::parse(text).into_iter().flat_map(|it| it.keys);
-        keys.any(|key| Some(self.model.slot_of(key)) != slot)
+    /// Whether their gateway may have taken the call to need another shard than a transaction that is still out.
+    fn may_go_elsewhere(&self, call: &'a Call, watched: &'a Call) -> bool {
+        let only_key = |it: &'a Call| only_slot(self.model, it).and(it.ask.key());
+        let keys = match &call.ask {
+            _ if watched.answered() < call.sent => return false,
+            _ if is_write(call) => only_key(call).map(|it| vec![it]),
+            Ask::Read(text) => Some(history::Command::parse(text).map_or(Vec::new(), |it| it.keys)),
+            _ => return false,
+        };
+        let Some((keys, own)) = keys.zip(only_key(watched)) else { return true };
+        let owners = |key| believed_owners(self.history, self.model, watched, key, call.answered());
+        keys.into_iter().any(|key| {
+            self.model.slot_of(key) != self.model.slot_of(own)
+                && BTreeSet::from_iter([key, own].into_iter().flat_map(owners)).len() > 1
+        })
     }
 
     /// No pop is tried from a key that has lately given its node a job.

@@ -39,13 +39,14 @@ pub fn lacked_room(call: &Call) -> bool {
     call.error_code() == Some("OOM") || says(call, "to the same slot found no room")
 }
 
-/// Whether it is pipelined behind a write that got `OOM`, and that may have needed its slot. That error is judged by itself.
+/// Whether it is pipelined behind a write that a full shard has refused, and that may have needed its slot.
 pub fn follows_oom(history: &History, model: &Model, id: CallId) -> bool {
     let call = &history.calls[id];
     ahead_of(history, id).map(|it| &history.calls[it]).any(|it| {
         lacked_room(it)
             && call.sent < it.answered()
             && only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b)
+            && model.may_meet_full_shard(history, it)
     })
 }
 
