@@ -122,7 +122,8 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
     assert!(detoured.done() > own.done() * 3 / 4, "{detoured}");
 }
 
-fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest_pop: u64, slowest_read: u64) {
+/// Returns whether ap has caught up by the end.
+fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest_pop: u64, slowest_read: u64) -> bool {
     let mut scene = hot_shard(tunnels_of(megabytes * 1e6), &[0, 1, 2, 3], 760.0);
     scene.run(cut_at);
     cut_and_heal(&mut scene, 5000);
@@ -130,22 +131,35 @@ fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest_pop: u64, slowest_rea
     scene.run(1500);
     for (command, most) in [(Command::Pop, slowest_pop), (Command::Get(20), slowest_read)] {
         let calls = scene.load.measure(&span, |it| it.command == command && it.node % 4 != AP);
-        assert!(calls.failed() == 0 && calls.percentile(100) < millis(most), "{calls}");
+        assert!(
+            calls.failed() == 0 && calls.percentile(100) < millis(most),
+            "the heal is felt: {calls}"
+        );
     }
-    assert!(time_to_count(&mut scene, 100).is_some());
+    time_to_count(&mut scene, 100).is_some()
 }
 
 /// What ap had missed, and the answers to its reads, used to queue ahead of the other regions' commits for seconds.
 #[test]
 fn a_region_that_heals_is_hardly_felt_where_links_have_little_room() {
-    heal_on_full_links(60.0, 1000, 400, 200);
-    heal_on_full_links(20.0, 1000, 1000, 500);
+    assert!(heal_on_full_links(60.0, 1000, 400, 200));
+    assert!(heal_on_full_links(20.0, 1000, 1000, 500));
 }
 
 #[test]
-#[should_panic(expected = "a second; p50")]
+fn a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours() {
+    for cut_at in [1100, 1300, 1700] {
+        assert!(heal_on_full_links(30.0, cut_at, 1000, 500));
+    }
+}
+
+/// More than half of all moments show it, and any change of timing picks others.
+#[test]
+#[should_panic(expected = "the heal is felt")]
 fn known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull() {
-    heal_on_full_links(20.0, 1200, 1000, 500);
+    for cut_at in (1200..2400).step_by(100) {
+        heal_on_full_links(20.0, cut_at, 1000, 500);
+    }
 }
 
 /// Cluster seed 39800170. `KEYS` has no old versions, so its repeats must be for a time that no replica has passed.

@@ -120,30 +120,42 @@ fn one_clients_costly_reads_do_not_delay_anothers() {
 
 #[test]
 fn pops_pass_a_flood_of_reads_at_their_gateway() {
-    delay_of_pops_by_a_flood();
+    delay_of_pops_by_a_flood(500, None);
+}
+
+#[test]
+fn once_a_flood_is_under_way_pops_pass_it_whenever_it_began() {
+    for start in [507, 531, 560, 613, 700] {
+        delay_of_pops_by_a_flood(start, Some(700));
+    }
 }
 
 /// New connections stand in the writers' line until they have been read once.
 #[test]
 #[should_panic(expected = "the flood's start delays pops")]
 fn known_bug_many_new_readers_delay_the_pops_of_their_gateway() {
-    assert!(delay_of_pops_by_a_flood() < millis(100), "the flood's start delays pops");
+    assert!(delay_of_pops_by_a_flood(500, None) < millis(100), "the flood's start delays pops");
 }
 
-fn delay_of_pops_by_a_flood() -> Duration {
+/// With `lead`, the flood has run for so many milliseconds before it is measured.
+fn delay_of_pops_by_a_flood(start: u64, lead: Option<u64>) -> Duration {
     let mut scene = Scene::new(Plan::finite(2, 4));
     scene.set_capacity(0, Capacity { gateway_cores: 0.3, ..Capacity::VM });
     scene.load.add_queue(&scene.script, &[0], 0, 20.0);
-    scene.run(500);
+    scene.run(start);
     let before = scene.run(1500);
     for shard in [0, 1] {
         let flood = Traffic::new(0, shard, Command::Get(10), f64::INFINITY);
         scene.add(Traffic { connections: 16, depth: 60, value_bytes: Some(9), ..flood });
     }
+    if let Some(lead) = lead {
+        scene.run(lead);
+    }
     let during = scene.run(2000);
     let (pops, reads) = end_flood(&mut scene, &before, &during);
     // In one line with the readers' sockets, a pop was delayed for as long as a read.
     let delay = pops[1].percentile(99).saturating_sub(pops[0].percentile(99));
+    println!("the delay is {delay:?}, where a read takes {:?}", reads.percentile(50));
     assert!(pops[1].failed() == 0 && delay < reads.percentile(50) / 2, "{delay:?}");
     assert!(reads.goodput > 2000.0, "{reads}");
     scene.end();
