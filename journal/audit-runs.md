@@ -237,3 +237,12 @@ The profiles of spares also ran with seeds 1 to 5, four of them under `commit = 
 - **`pubsub`** now excuses a message only if its own shard may have been out, and holds late messages to that shard's order. Where slots or seats move, it cannot tell the shard.
 - **`restored`** at first took "no such key" for a failure. It now judges that as an empty log.
 - **`polite-stop`** now covers drains. There it leaves out the clients of spares, which have no port.
+
+## Seed 4471, at `2ef793f1`
+
+A debug build ran `aside`, `aside-restarted` and `operator-moved`, at a load average of about 280. The last now finishes. In its 790,000 requests, no job was lost or popped twice.
+
+| Breach | Evidence |
+|---|---|
+| `deadline`, 159 of 112,816 | Those that were read took 2.5 to 3.3 s. Turns took up to 0.9 s |
+| `pubsub`, 4 | One node was failing most commands as the run ended, and both its subscribers heard nothing for 4 s. The recorder then stops listening, though messages may wait for 10 s. No later message had passed them |

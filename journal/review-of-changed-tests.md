@@ -354,4 +354,32 @@ It also read these earlier changes, from `1ab4c37c` to `20217757`.
 
 Not read: level 3's binary files, and most new tests.
 
-Since that check, the test of a node that is short of cores demands repairs under load again, and `shown_at` excuses no lone node. The known issues name the twin that hides a lost job. The other gaps remain.
+Since that check, the test of a node that is short of cores demands repairs under load again, and `shown_at` excuses no lone node. The known issues name the twin that hides a lost job.
+
+### What was then restored
+
+Each of the first four has a planted flaw, which the judge passed before and now names. Nothing that was restored has shown a bug of the product.
+
+| Check | Now | What it still allows |
+|---|---|---|
+| `latency`, behind a watched transaction | Only a read or write that the gateway may have meant for another shard counts from that one's reply | |
+| `messages::check_drops` | An open `UNSUBSCRIBE` excuses no drop if most of the shard's replicas were away from 3 s before the subscription | Any, if the shard is cut off or slow. The judge cannot tell a cut from a lossy path, through which the node may have heard it |
+| `follows_oom` | Its cause must have met a full shard. A pop outside a script never gets `OOM` | |
+| `outlived` | It has only items of unanswered pops, until they leave the ledger. The end at the pop counts only if the TTL has not changed since. Only the last has a planted flaw | That end after a flush, which erases the later one |
+| `growing` | `news_does_not_remove_the_only_shard_that_serves` sends the file after the restoration, and awaits each node's refusal | |
+| `ledger`, with 1,001 keys | It runs `--requeue --through`. Behind a relay that drops searches, a cut listing must exit with 1 | |
+| `bad_input` | The retry and the read share 90 s | |
+| Oversized writes | The cases inside `MULTI` are back, also for strict pipelines, and so is the mistyped transaction | |
+| The audit's `bystander` and its four siblings | No write may fail, where one in 20 could. `aside` and `aside-restarted` pass so | One during which the recorder itself stood still |
+
+The audit's `restored` takes "no such key" for an empty log. That is as strict, since every write that was acknowledged before the moment must then be in it.
+
+**Two tests pass only at their own moment.** They are deterministic, but any change of timing can fail them. Both are unchanged, and each has a new sibling that holds with room to spare.
+
+| Test | At other moments | Its sibling |
+|---|---|---|
+| `a_region_that_heals_is_hardly_felt…`, at 20 MB a second | [6 of 10 fail](bugs/heal-overfilled-narrow-links.md) | The same limits at 30 MB a second, at three moments |
+| `pops_pass_a_flood_of_reads_at_their_gateway` | 1 of 5 fails, by [the flood's start](bugs/new-readers-delay-pops.md). The delays were 196 to 423 ms, and 325 are allowed | The same limit from 0.7 s into the flood, at five moments. The delays were 0 to 108 ms |
+
+**Not done.** The audit's `deadline` still allows 2.5 s, and it misses the builds that its page names. The simulator still has no hellos or folders, no spares beside replacement by hand, and no fault of minutes.
+`scripts/test` has not run on two cores.

@@ -22,4 +22,28 @@ The table has the slowest pop in ms, for cuts that begin so many ms later than t
 
 **Cost.** A replica catches up more slowly over full links. The rule was chosen on this one scene, and has not run on real links.
 
-**Still open.** The last column, as `known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull`.
+**Still open.** That table made it look rare. These are cuts that begin 100 ms apart, under the chosen rule. A moment fails if a pop takes 1 s, a read 0.5 s, or any call fails.
+
+| A node can send, in MB a second | Moments that fail | The slowest pop, in ms |
+|---|---|---|
+| 20 | 6 of 10. In three, 433 to 1,425 pops failed | 437 to 3,243 |
+| 25 | 3 of 8 | 352 to 1,116 |
+| 30 | None of 8 | 320 to 378 |
+| 60 | None of 8 | 192 to 229 |
+
+**Why it collapses.** We traced each node's queue, and what filled it. At 20 MB a second the shard's own traffic takes 80% of a link, and the healed region's detours take the rest.
+
+- Once one node's queue reaches about 200 ms, another replica sends some 1.3 MB at once to each peer. That fits gateways that fail over to it with their whole window, though the trace does not show the gateways. Its queue is then as long, and the next follows.
+- With queues everywhere, catching up at times loses its pace, as it may when the majority needs that replica. One node queued 28 MB in 200 ms.
+
+**Tried, and not kept.**
+
+| Rule | Result |
+|---|---|
+| Keep the pace while the peers are present and their echoes only late | All four bad moments that were tried stayed bad |
+| That, and begin at 0.5, and rise to full speed over a second | 7 of 8 moments failed. The detours then last longer |
+
+So no pace of catching up seems to cure it. The next thing to try is to pace what a gateway sends again after a failover.
+
+**Tests.** `known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull` tries up to twelve moments, so it does not depend on one.
+`a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours` has three at 30 MB a second. The first test's case of 20 still passes only because its moment is a good one.
