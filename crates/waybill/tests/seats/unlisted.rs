@@ -6,12 +6,12 @@ use super::*;
 
 /// A worker at `eu-0` takes a job, and never reads it.
 fn take_unread(cluster: &TestCluster, left: i64) -> std::net::TcpStream {
-    let (mut worker, mut other) = (cluster.socket("eu-0"), cluster.client("ap-0"));
+    let (mut worker, mut other) = (cluster.socket("eu-0"), cluster.client("eu-0"));
     call(&mut other, "WB.HOLD 60000");
     worker.write_all(b"WB.HOLD 60000\r\nLPOP jobs\r\n").unwrap();
     eventually("the pop", || (call(&mut other, "LLEN jobs") == Reply::Integer(left)).then_some(()));
     // The reply is confirmed meanwhile, so that only the worker's node has the job.
-    (0..10).for_each(|_| _ = call(&mut other, "INCR barrier"));
+    (0..30).for_each(|_| _ = call(&mut other, "INCR barrier"));
     worker
 }
 
@@ -26,7 +26,8 @@ fn stop_with_saved_jobs() -> TestCluster {
     drop((first, second));
     cluster.stop("eu-0").unwrap();
     cluster.heal().unwrap();
-    assert!(has_saved_jobs(&cluster));
+    let saved = std::fs::read(cluster.data_dir("eu-0").join("unlisted-jobs")).unwrap();
+    assert!(["first", "second"].iter().all(|it| String::from_utf8_lossy(&saved).contains(it)));
     cluster
 }
 
