@@ -606,12 +606,15 @@ impl Client {
             self.review_fences();
             let (parsed, waiting_since) = self.input.next(limits)?;
             self.pipeline.note_parsed(self.input.taken_up());
-            let was_held_back = self.input.was_held_back(now, waiting_since);
+            let timed_from = match self.input.was_held_back(now, waiting_since) {
+                true => self.pipeline.start_of_wait(now, waiting_since, &node.shards),
+                false => now,
+            };
             let found_connection_idle = self.pipeline.is_empty() && self.output.is_empty();
             if found_connection_idle {
                 self.pipeline.note_idle();
             }
-            let arrival = Arrival { now, waiting_since, found_connection_idle, was_held_back };
+            let arrival = Arrival { now, waiting_since, found_connection_idle, timed_from };
             let stake = self.stake_of(&parsed);
             let action = match parsed {
                 Ok(args) if self.awaits_owners(&args, arrival, &node.shards) => {
@@ -655,7 +658,8 @@ impl Client {
         }
         let may_be_held = self.pipeline.holds_reads() || preview::is_write(args);
         let patience = if may_be_held { self.pipeline.patience() } else { ANSWER_WITHIN };
-        let due = arrival.waiting_since + patience;
+        let due =
+            self.pipeline.start_of_wait(arrival.now, arrival.waiting_since, shards) + patience;
         self.premature_until = (arrival.now < due).then_some(due);
         self.premature_until.is_some()
     }

@@ -1,4 +1,4 @@
-//! Plans a write again if the cluster has got its second shard while the write was waiting.
+//! Plans a write again if the cluster has got another shard while the write was waiting.
 //!
 //! One shard runs any keys together, so a write for it takes no holds, and its scripts are not confined to a slot.
 //! A shard that has given slots away would answer such a write with `CROSSSLOT`.
@@ -9,8 +9,9 @@ use resp::Args;
 use wire::{Grant, Op};
 
 use super::Pipeline;
+use super::command::Stage;
 use super::crossing::Crossing;
-use super::plan::{Plan, Work};
+use super::plan::{Plan, Setup, Work};
 
 impl Pipeline {
     /// A large write stays as it is, since a part of its op may have been uploaded.
@@ -28,6 +29,34 @@ impl Pipeline {
                 self.crossings.note_pushed(number);
             }
         }
+    }
+
+    /// Has a `SCRIPT LOAD` that is ready to be sent first reach the shards that were added while it waited.
+    #[inline]
+    pub(super) fn load_in_added_shards(&mut self, map: &SlotMap) {
+        let number = self.queue.cursor();
+        if let Some(command) = self.queue.get(number)
+            && let Some(setup) = &command.plan().setup
+            && matches!(command.stage(), Stage::Queued)
+            && let Some(setup) = setup.for_added_shards(map)
+        {
+            self.queue.replan(number, |command| command.require_setup(setup));
+            self.setups.push_front(number);
+        }
+    }
+}
+
+impl Setup {
+    fn for_added_shards(&self, map: &SlotMap) -> Option<Setup> {
+        let added = || map.shards().filter(|shard| !self.known_shards.contains(shard));
+        let loads = self.pins.iter().flat_map(|op| added().map(|shard| (shard, op.clone())));
+        let loads = Vec::from_iter(loads);
+        (!loads.is_empty()).then(|| Setup {
+            loads,
+            pins: self.pins.clone(),
+            known_shards: map.shard_list().to_vec(),
+            ..Setup::default()
+        })
     }
 }
 

@@ -65,21 +65,35 @@ fn a_script_is_loaded_in_the_added_shard() {
 }
 
 #[test]
-#[should_panic(expected = "it is left out")]
-fn known_bug_a_script_load_that_is_held_while_a_shard_is_added_skips_it() {
-    op_for_added_shard("SCRIPT LOAD return", true);
+fn a_script_load_that_is_held_while_a_shard_is_added_reaches_it() {
+    let op = op_for_added_shard("SCRIPT LOAD return", true);
+    assert!(matches!(op, Op::Script { is_pinned: true, .. }));
 }
 
-/// Seed 62000763. The command is still unparsed, so nothing gives it back the time of the jump.
+/// Seed 62000763. The command is still unparsed at the time of the jump.
 #[test]
-#[should_panic(expected = "its hold is over")]
-fn known_bug_a_jump_ends_the_hold_of_a_script_that_waits_for_news_of_the_shards() {
+fn a_jump_does_not_end_the_hold_of_a_script_that_waits_for_news_of_the_shards() {
+    let (mut rig, client) = jump_beneath_a_held_script();
+    hear_both(&mut rig);
+    assert!(rig.wait(client, 200).is_empty());
+    assert!(rig.submits.iter().any(|it| it.0 == NEAR[1]));
+}
+
+#[test]
+fn that_hold_still_ends_in_time() {
+    let (mut rig, client) = jump_beneath_a_held_script();
+    assert!(rig.wait(client, 13_000).is_empty());
+    assert_eq!(rig.wait(client, 1200), ["-TRYAGAIN"]);
+}
+
+fn jump_beneath_a_held_script() -> (Rig, waybill_gateway::ClientId) {
     let mut rig = Rig::grown();
     let client = rig.client();
     rig.send(client, &format!("WB.HOLD 20000\r\nFCALL name 1 {SECOND}\r\n"));
     assert_eq!(rig.wait(client, 3000), ["+OK"]);
     rig.now += Duration::from_secs(7200);
     assert!(rig.wait(client, 3000).is_empty(), "its hold is over");
+    (rig, client)
 }
 
 #[test]

@@ -207,6 +207,10 @@ impl Needs {
         for Text { source, is_pinned } in self.texts.into_values() {
             let op = Op::Script { source, is_pinned }.encode(call.profile.protocol);
             setup.loads.extend(reached.iter().map(|&shard| (shard, op.clone())));
+            if is_pinned {
+                setup.pins.push(op);
+                setup.known_shards = call.shards.map().shard_list().to_vec();
+            }
         }
         Ok(plan.into())
     }
