@@ -160,8 +160,7 @@ fn known_bug_a_write_at_held_keys_is_answered_in_time_though_a_holder_is_slow() 
 
 /// The region's replica of the deciding shard was cut off first, and knows nothing as late as the key's last write.
 #[test]
-#[should_panic(expected = "a stale read was refused")]
-fn known_bug_a_held_key_is_read_stale_though_its_decider_was_cut_off_sooner() {
+fn a_held_key_is_read_stale_though_its_decider_was_cut_off_sooner() {
     let mut script = Script::new(Plan::new(2, 4));
     let ([x, y], [reader, writer]) =
         ([0, 1].map(|it| script.tag(it)), [0, 1].map(|it| script.connect_raw(it)));
@@ -180,8 +179,63 @@ fn known_bug_a_held_key_is_read_stale_though_its_decider_was_cut_off_sooner() {
     script.wait(3000);
     script.call(reader, "READONLY");
     assert!(!script.call(reader, &format!("GET {y}other")).contains("TRYAGAIN"));
-    assert!(
-        !script.call(reader, &format!("GET {y}")).contains("TRYAGAIN"),
-        "a stale read was refused"
-    );
+    for _ in 0..2 {
+        script.send_raw(reader, &[format!("GET {y}")]);
+        script.wait(2000);
+        assert_eq!(script.take_raw(reader).remove(0).1, resp::Reply::Bulk("0".into()));
+    }
+}
+
+/// The region has seen the decision, and its replica of the holder has seen only the hold.
+#[test]
+fn a_stale_read_of_a_held_key_shows_a_decision_that_its_connection_has_seen() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let ([x, y], [reader, writer]) =
+        ([0, 1].map(|it| script.tag(it)), [0, 1].map(|it| script.connect_raw(it)));
+    script.call(writer, &format!("MSET {x} 0 {y} 0"));
+    script.wait(3000);
+    script.send_raw(writer, &[format!("MSET {x} 1 {y} 1")]);
+    while script.replicas().any(|(shard, it)| shard == 0 && it.stats().holds.decisions == 0) {
+        script.wait(1);
+    }
+    let region = script.plan().region(0);
+    script.cut_off(region);
+    script.wait(3000);
+    script.call(reader, "READONLY");
+    for key in [x, y] {
+        script.send_raw(reader, &[format!("GET {key}")]);
+        script.wait(2000);
+        assert_eq!(script.take_raw(reader).remove(0).1, resp::Reply::Bulk("1".into()));
+    }
+}
+
+/// As in seed 61000467. Four clients keep flushing, four write across shards, and a slot keeps moving.
+#[test]
+fn flushes_that_overlap_get_no_error_among_holds_and_moves() {
+    let mut script = Script::new(Plan { moves_slots: true, ..Plan::new(2, 4) });
+    let [x, y] = [0, 1].map(|it| script.plan().tags(it).nth(1).unwrap());
+    let (slot, operator) = (script.plan().slot_of(&script.tag(0)), script.connect_raw(0));
+    let lines = Vec::from_iter((0..8).map(|it| script.connect_raw(it)));
+    let (mut dice, mut moves) = (waybill_sim::dice::Dice::new(1), ["0 1", "1 0"].iter().cycle());
+    for step in 0..3000 {
+        if script.unanswered(operator) == 0 {
+            script.send_raw(operator, &[format!("WB.MOVE START {} {slot}", moves.next().unwrap())]);
+        }
+        for (index, &line) in lines.iter().enumerate() {
+            let (command, chance) = match index < 4 {
+                true => ("FLUSHALL".into(), 0.02),
+                false => (format!("MSET {x}n:{step} 1 {y}n:{step} 1"), 0.5),
+            };
+            if script.unanswered(line) == 0 && dice.chance(chance) {
+                script.send_raw(line, &[command]);
+            }
+        }
+        script.wait(10);
+    }
+    assert!(script.history.maps.changes.len() > 5);
+    for line in lines {
+        let replies = script.take_raw(line);
+        assert!(replies.len() > 10);
+        assert_eq!(replies.iter().find(|it| it.1.is_error()), None);
+    }
 }

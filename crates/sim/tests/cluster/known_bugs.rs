@@ -83,3 +83,17 @@ fn known_bug_a_jump_before_a_new_node_has_heard_the_time_makes_a_retry_too_old()
     script.wait(5000);
     assert_eq!(script.ask(client, once), "2", "it was first tried seconds ago");
 }
+
+/// Seed 62000430. A new connection has only 16 reads in flight, and each round of those crosses regions.
+#[test]
+#[should_panic(expected = "the reads take several rounds")]
+fn known_bug_a_new_connections_pipeline_of_quorum_reads_takes_several_rounds() {
+    let mut script = Script::new(Plan { reads: cluster::ReadProof::Quorum, ..Plan::new(1, 4) });
+    let [one, many] = [1, 100].map(|count| {
+        let (line, began) = (script.connect_raw(0), script.now());
+        script.send_raw(line, &vec!["GET key".to_owned(); count]);
+        script.hear(line, count);
+        script.now() - began
+    });
+    assert!(many < 2 * one, "the reads take several rounds: {many:?}, against {one:?}");
+}

@@ -32,6 +32,8 @@ pub struct Sight {
     time: Time,
     /// The deciding shards have told of all up to this time. It is below `time` only for a stale read.
     known_through: Time,
+    /// The time of the oldest hold on its keys. Each decision comes after its holds, so none is missing up to here.
+    held_since: Time,
 }
 
 impl Holds {
@@ -88,6 +90,11 @@ impl Sight {
         self.known_through
     }
 
+    /// How far the deciding shards' replicas must be, for a stale read by a connection with this floor.
+    pub fn floor_for_deciders(&self, floor: Time) -> Time {
+        if floor <= self.held_since { Time::ZERO } else { floor }
+    }
+
     /// Takes the reply to one of its peeks. Returns false if it has a life that would be over, unless
     /// a release at the sight's stamp would have found that too. The shard has timed no later end.
     pub fn learn(&mut self, verdict: &Verdict) -> bool {
@@ -97,7 +104,7 @@ impl Sight {
                 (key, it.keeps_life && self.keyspace.outline(key, self.stamp).is_some())
             }));
         show(&mut self.keyspace, &self.drifts, verdict);
-        self.known_through = self.known_through.min(verdict.as_of);
+        self.known_through = self.known_through.min(verdict.as_of.max(self.held_since));
         let is_alive = |key, time| self.keyspace.outline(key, time).is_some();
         lives.into_iter().all(|(key, may_be_put_off)| {
             is_alive(key, self.time) || !may_be_put_off && !is_alive(key, self.stamp)
@@ -168,8 +175,16 @@ impl State {
         let (stamp, time) = (self.tables.stamp, floor.max(self.tables.stamp));
         let keys = self.held_keys_of(op);
         let drifts = drifts_of(keys.iter().copied());
+        let held_since = keys.iter().map(|it| it.oldest()).min().unwrap_or_default();
         (
-            Sight { keyspace: self.keyspace.clone(), drifts, stamp, time, known_through: time },
+            Sight {
+                keyspace: self.keyspace.clone(),
+                drifts,
+                stamp,
+                time,
+                known_through: time,
+                held_since,
+            },
             Holds::peeks(keys.into_iter(), time),
         )
     }

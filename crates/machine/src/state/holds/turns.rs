@@ -156,15 +156,26 @@ struct Bar {
     /// Its turn has come, so it keeps older requests away too.
     #[prost(bool, tag = "3")]
     is_served: bool,
-    /// Since when a younger flush has waited. It relies on this bar too, and inherits it.
+    /// Since when a younger flush has waited. It inherits this bar.
     #[prost(message, optional, tag = "4")]
     next: Option<Time>,
+}
+
+/// A flush has been told that its turn has come. No key is held until it has run, whatever other flushes do.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct Pass {
+    #[prost(message, required, tag = "1")]
+    born: Time,
+    #[prost(message, required, tag = "2")]
+    until: Time,
 }
 
 #[derive(Clone, Default)]
 pub struct Turns {
     lines: OrdMap<Bytes, Line>,
     bar: Option<Bar>,
+    /// In the order in which they lapse. Empty below level 3.
+    passes: Vec<Pass>,
     /// Until then a command on all keys waits for every hold to end.
     barred_until: Option<Time>,
     bytes: usize,
@@ -180,12 +191,17 @@ pub struct SavedTurns {
     barred_until: Option<Time>,
     #[prost(message, optional, tag = "5")]
     bar: Option<Bar>,
+    #[prost(message, repeated, tag = "6")]
+    passes: Vec<Pass>,
 }
 
 impl Turns {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.bytes == 0 && self.barred_until.is_none() && self.bar.is_none()
+        self.bytes == 0
+            && self.barred_until.is_none()
+            && self.bar.is_none()
+            && self.passes.is_empty()
     }
 
     #[inline]
@@ -229,14 +245,19 @@ impl Turns {
 
     pub fn bars(&self, attempt: &Attempt, time: Time) -> bool {
         let is_behind = |it: Bar| it.is_served || it.since < attempt.seniority.born;
-        self.is_barred(time) || self.bar.is_some_and(|it| time < it.until && is_behind(it))
+        self.is_barred(time)
+            || self.passes.last().is_some_and(|it| time < it.until)
+            || self.bar.is_some_and(|it| time < it.until && is_behind(it))
     }
 
     pub fn note_keyless_refused(&mut self, until: Time) {
         self.barred_until = Some(until);
     }
 
-    pub fn note_flushed(&mut self) {
+    /// A flush does not say which pass is its own. Those that are left last at least as long as the others' would.
+    pub fn note_flushed(&mut self, time: Time) {
+        self.passes.retain(|it| time < it.until);
+        self.passes.drain(..self.passes.len().min(1));
         self.barred_until = None;
         self.bar = self.bar.and_then(|it| Some(Bar { since: it.next?, next: None, ..it }));
     }
@@ -259,10 +280,16 @@ impl Turns {
         is_served
     }
 
+    pub fn give_pass(&mut self, born: Time, time: Time, lifetimes: Lifetimes) {
+        self.passes.retain(|it| it.born != born && time < it.until);
+        self.passes.push(Pass { born, until: time + lifetimes.claim() });
+    }
+
     /// Returns the keys whose lines have ended.
     pub fn forget_lapsed(&mut self, time: Time, lifetimes: Lifetimes) -> Vec<Bytes> {
         self.barred_until.take_if(|until| time >= *until);
         self.bar.take_if(|it| time >= it.until);
+        self.passes.retain(|it| time < it.until);
         let lapsed = self.lines.iter().filter(|(_, line)| {
             time >= line.asked + lifetimes.notice()
                 && line.places.iter().all(|it| !it.stands(None, time, lifetimes))
@@ -289,12 +316,22 @@ impl Turns {
 
     pub fn save(&self) -> SavedTurns {
         let (keys, lines) = self.lines.iter().map(|(key, it)| (key.clone(), it.clone())).unzip();
-        SavedTurns { keys, lines, barred_until: self.barred_until, bar: self.bar }
+        SavedTurns {
+            keys,
+            lines,
+            barred_until: self.barred_until,
+            bar: self.bar,
+            passes: self.passes.clone(),
+        }
     }
 
     pub fn load(saved: SavedTurns) -> Turns {
-        let mut turns =
-            Turns { barred_until: saved.barred_until, bar: saved.bar, ..Turns::default() };
+        let mut turns = Turns {
+            barred_until: saved.barred_until,
+            bar: saved.bar,
+            passes: saved.passes.clone(),
+            ..Turns::default()
+        };
         turns.absorb(saved);
         turns
     }
