@@ -20,13 +20,11 @@ These are open.
 |---|---|---|
 | 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
 | 61000142; 62000196, 626, 873 | A retried `WB.ONCE` got a final error, after [a jump in the clock of a node that had yet to hear the time](bugs/new-jump-ends-a-hold.md). We first blamed the moment at which a retry's age is taken, and a cure for that changed nothing | `known_bug_a_jump_before_a_new_node…` |
-| 62000763 | A jump ended the hold of a script at a node that had restarted in a grown cluster. It waited unparsed for news of the shards, and only parsed commands get a jump's time back. The cause is inferred from the trace, and its scene fails alike | `known_bug_a_jump_ends_the_hold…` |
 | 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
 | 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
 | 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
-| 61000467 | A `FLUSHALL` met held keys and a move, and got `UNKNOWN` with no fault | None of its own. `known_bug_57_a_late_flush…` is alike |
-| 62000862 | A `FLUSHALL` got an `UNKNOWN` that no fault explains. The seed has moves and held keys too, but was not traced | None |
-| 62000430 | Under `reads = "quorum"`, a streamed read was 11 ms over the judge's limit. It left only once earlier reads were answered, and each round took 218 ms where the judge expects 190. Why is not known | None |
+| 62000430 | Under `reads = "quorum"`, a streamed read was late. A new connection has 16 reads in flight, and twice as many after each round. Each round crosses regions, and this read was in the third | `known_bug_a_new_connections_pipeline…` |
+| 18 of `--only --crossings --weather calm`, just before `91a3241b` | A pipeline took a commit more than the judge allows. It probably waited for [a notice](waiting-at-held-keys.md), since one of its keys begins with a digit, as the source of the workload's `RENAME` does | None |
 
 These were dealt with.
 
@@ -35,6 +33,8 @@ These were dealt with.
 | 61000486, 507; 62000059 | [Merged arrivals](bugs/merged-arrivals-ended-lives-late.md) |
 | 61000592; 62000259, 265, 387, 439 | [The judge](review-of-changed-tests.md#what-was-restored-after-release-020). On a later build, 265 has a late `FLUSHALL` at held keys |
 | 62000562, 932 | The new rule for `OOM` did not yet allow one behind a refused write across shards |
+| 62000763 | [A jump ended the hold of an unparsed command](bugs/jump-ended-the-hold-of-unparsed-commands.md) |
+| 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a job of a `WB.ONCE LMPOP` as in doubt for no reason |
 
 About 470 seeds with few features found two more bugs: [an exiting node took a connection](bugs/exiting-node-took-a-connection.md), and [commands behind an interrupted pop were refused](bugs/writes-behind-an-ended-wait-were-refused.md).
 
