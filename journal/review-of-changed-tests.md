@@ -383,3 +383,7 @@ The audit's `restored` takes "no such key" for an empty log. That is as strict, 
 
 **Not done.** The audit's `deadline` still allows 2.5 s, and it misses the builds that its page names. The simulator still has no hellos or folders, no spares beside replacement by hand, and no fault of minutes.
 `scripts/test` has not run on two cores.
+
+**Seeds that were left untraced** now take other courses, so a pass says little about their old failures. 39300087, 39300363 and 39300392 pass at `2ef793f1`. One of the 56 with streamed reads shows [a known bug](bugs/streamed-quorum-reads-are-slow.md).
+In 52000353 a `FLUSHALL` took 2.7 s at that commit, and it passes at `a44dfc97`. Seed 0 of `--only --moves --crossings --pubsub` fails at both: a `FLUSHALL` has no answer 1.8 s after the reply ahead of it, while most lanes are sealed.
+In seeds 31 and 39 of those features, at `2ef793f1`, a write to held keys took 2.7 and 2.0 s. None of these is traced further.

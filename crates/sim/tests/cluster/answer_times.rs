@@ -246,3 +246,22 @@ fn only_a_line_at_its_own_shard_gives_a_write_more_time() {
     };
     assert_eq!([0, 1].map(is_late), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "calm answer time")]
+fn known_bug_streamed_quorum_reads_of_busy_keys_in_two_shards_take_three_times_as_long() {
+    let mut script = Script::new(Plan { reads: cluster::ReadProof::Quorum, ..Plan::new(2, 4) });
+    let (writers, reader) = ([0, 1, 2, 3].map(|it| script.client(it)), script.client(2));
+    script.wait(4000);
+    for turn in 0..1500 {
+        if turn % 3 == 0 {
+            let tag = ["{0}", "{2}"][turn / 12 % 2];
+            script.send(writers[turn % 4], vec![write(format!("APPEND {tag}a {turn},"))]);
+        }
+        let command = ["GET {0}a", "GET {2}a", "GET {2}a", "MGET {0}a {2}a", "GET {0}a"][turn % 5];
+        script.send(reader, vec![read(command)]);
+        script.wait(1);
+    }
+    script.wait(3000);
+    script.end();
+}
