@@ -24,7 +24,7 @@ These are open.
 | 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
 | 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
 | 62000430 | Under `reads = "quorum"`, a streamed read was late. A new connection has 16 reads in flight, and twice as many after each round. Each round crosses regions, and this read was in the third | `known_bug_a_new_connections_pipeline…` |
-| 18 of `--only --crossings --weather calm`, just before `91a3241b` | A pipeline took a commit more than the judge allows. It probably waited for [a notice](waiting-at-held-keys.md), since one of its keys begins with a digit, as the source of the workload's `RENAME` does | None |
+| 18 of `--only --crossings --weather calm`, just before `91a3241b` | A pipeline took a commit more than the judge allows. It probably waited for [a notice](waiting-at-held-keys.md), since one of its keys has no letter, like the last key of the workload's `DEL` across shards | None |
 
 These were dealt with.
 
@@ -34,7 +34,7 @@ These were dealt with.
 | 61000592; 62000259, 265, 387, 439 | [The judge](review-of-changed-tests.md#what-was-restored-after-release-020). On a later build, 265 has a late `FLUSHALL` at held keys |
 | 62000562, 932 | The new rule for `OOM` did not yet allow one behind a refused write across shards |
 | 62000763 | [A jump ended the hold of an unparsed command](bugs/jump-ended-the-hold-of-unparsed-commands.md) |
-| 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a job of a `WB.ONCE LMPOP` as in doubt for no reason |
+| 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a delivered job as in doubt, which is open and has no test |
 
 About 470 seeds with few features found two more bugs: [an exiting node took a connection](bugs/exiting-node-took-a-connection.md), and [commands behind an interrupted pop were refused](bugs/writes-behind-an-ended-wait-were-refused.md).
 
