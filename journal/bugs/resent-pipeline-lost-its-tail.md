@@ -8,6 +8,11 @@
 
 **Fix.** A copy raises a fence only if the first failed, or its outcome is lost (`node/retries.rs`). Nor does it keep a void write ahead of it from being sent again. A strict pipeline still ends at any copy.
 
-**Cost.** None is known.
+**A second mistake.** An independent check of this fix sent `INCR n`, `SET stock 100` and `DECRBY stock 5` twice, and found 100. The copy of a store always ran, and only the fence had stopped it.
+Now a store counts as given up too if a script, or a write to its key that counts so, follows it in its pipeline (`front/client/giving_up.rs`). Its copy then runs only if the first did not.
 
-**Tests.** `a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed` and the one that follows it, in `crates/gateway/tests/pipelines/resends.rs`.
+**Cost.** Such a store's copy gets `UNKNOWN` in place of its reply.
+
+**What remains.** The copy of a pop or a `ZREM` always runs, and so do those of the stores behind it, which may put its job back. Those can still undo a later write.
+
+**Tests.** `a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed` and the one that follows it, and `such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused`, in `crates/gateway/tests/pipelines/resends.rs`.

@@ -114,8 +114,6 @@ pub struct Client {
     pub unread: Unread,
     pub exchange: Exchange,
     twins: giving_up::Twins,
-    /// It has closed its side, though some of its input may be unread.
-    has_hung_up: bool,
     /// The slot of a write that has spoilt its open transaction by its size.
     oversized: Option<u16>,
     /// [`PubSub`] may know of it.
@@ -163,7 +161,6 @@ impl Client {
             unread: Unread::default(),
             exchange: Exchange::default(),
             twins: Default::default(),
-            has_hung_up: false,
             oversized: None,
             life: Life::Open,
             departure: Departure::Staying,
@@ -361,9 +358,6 @@ impl Client {
                 self.pipeline.note_behind(now);
             }
             self.unread.note_input(since, shards);
-            if self.has_given_up_input(now.saturating_sub(since)) {
-                self.stop_parsing();
-            }
         }
     }
 

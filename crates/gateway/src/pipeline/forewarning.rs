@@ -3,32 +3,28 @@
 //! The writes keep their hold, and are applied once when their shard is back. A worker that puts a job back has no other
 //! copy of it, so withdrawing them would lose the job. Later commands wait behind them.
 //!
-//! That goes for all writes of the pipeline, since one that was left out would be a hole. What a pop among them takes goes back.
+//! A pipeline that also reads, takes or runs a script needs its true replies, so all of it waits for them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::ShardId;
 use resp::{Args, Reply};
-use wire::ReceiptId;
 
 use super::Pipeline;
-use super::command::{Command, Interruption, Stage};
+use super::command::{Command, Stage};
 use super::failure::Failure;
-use crate::shards::{Shards, View};
+use crate::shards::Shards;
 
 /// A write that has been applied, and whose client has had an early reply in place of its shard's.
 pub struct Unseen {
     pub number: u64,
     pub slots: Vec<Option<u16>>,
-    /// Present if it has taken items.
-    pub receipt: Option<(ShardId, ReceiptId)>,
 }
 
 impl Pipeline {
     /// The early replies to all commands, if a [hurried](Pipeline::hurry_push) one has run out of time.
     #[inline]
-    pub fn forewarn(&mut self, now: Duration, shards: &mut View) -> Vec<Reply> {
+    pub fn forewarn(&mut self, now: Duration) -> Vec<Reply> {
         let (head, tail) = (self.queue.head(), self.queue.tail());
         let is_due = |it: &Command| {
             it.is_hurried() && it.awaits_outcome() && self.deadline(it).is_some_and(|at| at <= now)
@@ -44,18 +40,15 @@ impl Pipeline {
         if now >= self.queue.at(head).began() + hold {
             return Vec::new();
         }
-        let replies = self.queue.range(head..tail).map(early_reply).collect();
-        self.forewarned_end = tail;
+        let replies = Option::<Vec<_>>::from_iter(self.queue.range(head..tail).map(early_reply));
+        if replies.is_some() {
+            self.forewarned_end = tail;
+        }
         for number in head..tail {
-            let command = self.queue.at(number);
-            if command.is_unsent() && !command.plan().is_write() {
-                self.fail(now, number, Failure::Unreadable, shards);
-            }
             self.queue.update(number, |it| it.resume_hold(hold));
             self.note_if_unseen(number);
         }
-        self.interrupt(now, Interruption::Close);
-        replies
+        replies.unwrap_or_default()
     }
 
     /// Call this whenever a command may have been applied, or has had its early reply.
@@ -63,11 +56,10 @@ impl Pipeline {
     pub(super) fn note_if_unseen(&mut self, number: u64) {
         if self.is_forewarned(number)
             && let command = self.queue.at(number)
-            && let Stage::Applied(parts) = command.stage()
+            && let Stage::Applied(_) = command.stage()
         {
             let slots = command.plan().written_slots().collect();
-            let receipt = parts.answers().find_map(|(shard, it)| Some((shard, it.receipt?)));
-            self.unseen.push(Unseen { number, slots, receipt });
+            self.unseen.push(Unseen { number, slots });
         }
     }
 
@@ -120,14 +112,18 @@ impl Pipeline {
     }
 }
 
-fn early_reply(command: &Command) -> Reply {
-    match command.stage() {
+fn early_reply(command: &Command) -> Option<Reply> {
+    let plan = command.plan();
+    let is_plain = plan.is_write() && !plan.runs_script() && !plan.takes() && !plan.is_barrier();
+    Some(match command.stage() {
         Stage::Replied(reply) => reply.clone(),
         Stage::Failed { failure } => failure.reply(),
         _ if let Some(Ok(Some((error, _)))) = command.shards_error().map(Reply::decode) => error,
-        _ if command.plan().is_write() => Failure::Unknown.reply(),
-        _ => Failure::Unreadable.reply(),
-    }
+        _ if is_plain && plan.has_only(|spec, args| !spec.may_take(args)) => {
+            Failure::Unknown.reply()
+        }
+        _ => return None,
+    })
 }
 
 /// Celery names itself redis-py, but has no timeout. After an error it drops the task, or sends it anew under another tag.

@@ -111,28 +111,24 @@ fn it_outlives_a_connection_that_is_killed() {
 }
 
 #[test]
-fn it_keeps_its_hold_whatever_else_its_pipeline_has() {
-    for (request, expected) in [
-        ("RPUSH bar job\r\nLLEN bar\r\n", &["-UNKNOWN", "-TRYAGAIN"][..]),
-        ("RPUSH bar a\r\nLLEN bar\r\nRPUSH bar job\r\n", &["-UNKNOWN", "-TRYAGAIN", "-UNKNOWN"]),
-        ("RPUSH bar job\r\nWATCH bar\r\n", &["-UNKNOWN", "-TRYAGAIN"]),
-        ("LREM {bar}taken 1 a\r\nRPUSH bar job\r\n", &["-UNKNOWN"; 2]),
-        ("RPUSH bar job\r\nLPOP {bar}next\r\n", &["-UNKNOWN"; 2]),
-        ("RPUSH bar job\r\nBLPOP {bar}next 0\r\n", &["-UNKNOWN"; 2]),
-        ("RPUSH bar job\r\nFCALL finish 1 bar\r\n", &["-UNKNOWN"; 2]),
+fn a_pipeline_that_also_reads_or_takes_gets_no_early_reply_and_keeps_its_hold() {
+    for request in [
+        "RPUSH bar job\r\nLLEN bar\r\n",
+        "RPUSH bar job\r\nLRANGE {bar}batch 0 2\r\nLTRIM {bar}batch 3 -1\r\n",
+        "RPUSH bar a\r\nRPUSH bar job\r\nWATCH bar\r\n",
+        "LREM {bar}taken 1 a\r\nRPUSH bar job\r\n",
+        "RPUSH bar job\r\nWB.ONCE id LPOP {bar}next\r\n",
+        "RPUSH bar job\r\nBLPOP {bar}next 0\r\n",
+        "RPUSH bar job\r\nFCALL finish 1 bar\r\n",
     ] {
-        for leaves in [false, true] {
-            let rig = &mut rig_with_hold(600);
-            let client = connect(rig, "redis-py");
-            rig.send(client, request);
-            rig.wait(client, 10);
-            cut(rig);
-            assert!(rig.wait(client, 2100) == expected && has_sent_job(rig), "{request}");
-            leaves.then(|| rig.gateway.handle_closed(rig.now, client));
-            rig.wait(client, 5000);
-            rig.open(NEAR[0], Duration::ZERO);
-            assert!(rig.wait(client, 200).is_empty() && has_sent_job(rig), "{request} {leaves}");
-        }
+        let rig = &mut rig_with_hold(600);
+        let client = connect(rig, "redis-py");
+        rig.send(client, request);
+        rig.wait(client, 10);
+        cut(rig);
+        assert!(rig.wait(client, 7000).is_empty() && has_sent_job(rig), "{request}");
+        rig.open(NEAR[0], Duration::ZERO);
+        assert!(rig.wait(client, 200).is_empty() && has_sent_job(rig), "{request}");
     }
 }
 
@@ -332,8 +328,7 @@ fn a_client_that_has_read_its_early_replies_has_given_nothing_up() {
         let replies = ":1\r\n:1\r\n".into();
         let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
         rig.respond(NEAR[0], Response::Outcomes(outcomes));
-        assert_eq!(rig.wait(next, 300), vec!["-UNKNOWN"; if is_reset { 2 } else { 0 }], "{then}");
-        assert_eq!(has_sent_job(rig), !is_reset);
+        assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig), "{then} {is_reset}");
     }
 }
 
@@ -395,6 +390,30 @@ fn the_copy_of_a_write_in_doubt_runs_if_it_only_stores() {
     rig.submits.clear();
     rig.send(next, "ZADD bar 5 job\r\n");
     assert!(errors(rig, next, 1).is_empty() && has_sent_job(rig));
+}
+
+#[test]
+fn such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused() {
+    for (request, is_stored_again) in [
+        ("SADD bar job\r\nSREM bar job\r\n", false),
+        ("SET {bar}job 100\r\nDECRBY {bar}job 5\r\n", false),
+        ("DECRBY {bar}job 5\r\nSET {bar}job 100\r\n", true),
+        ("ZADD bar 5 job\r\nINCR {bar}n\r\n", true),
+        ("ZREM bar a\r\nZADD bar 5 a 6 job\r\nZINCRBY bar 1 b\r\n", true),
+    ] {
+        let rig = &mut rig_with_hold(600);
+        give_up(rig, request);
+        let count = request.lines().count();
+        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4); count]);
+        let replies = ":1\r\n".repeat(count).into();
+        let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        let next = rig.client();
+        rig.submits.clear();
+        rig.send(next, request);
+        rig.wait(next, 400);
+        assert_eq!(has_sent_job(rig), is_stored_again, "{request}");
+    }
 }
 
 #[test]
@@ -519,25 +538,56 @@ fn a_held_write_that_is_still_unparsed_when_its_client_leaves_is_never_sent() {
     assert!(!has_sent_job(rig));
 }
 
+/// A paused node wakes, and finds a push whose client has timed out and hung up.
+fn wake_to_a_push(rig: &mut Rig) {
+    let client = connect(rig, "redis-py");
+    let since = rig.now;
+    rig.wait(client, 7000);
+    rig.gateway.handle_hang_up(rig.now, client);
+    rig.gateway.handle_unread_since(client, since);
+    rig.send(client, "RPUSH bar job\r\n");
+    rig.gateway.handle_eof(rig.now, client);
+    rig.wait(client, 50);
+}
+
 #[test]
-fn a_write_that_its_client_gave_up_while_the_node_was_paused_is_never_sent() {
-    for (library, hold, pause, hangs_up, is_sent) in [
-        ("redis-py", 600, 7, true, false),
-        ("redis-py", 600, 7, false, true),
-        ("redis-py", 600, 0, true, true),
-        ("redis-py", 0, 7, true, true),
-        ("redis-rs", 600, 7, true, true),
-    ] {
-        let rig = &mut rig_with_hold(hold);
-        let client = connect(rig, library);
-        let since = rig.now;
-        rig.wait(client, pause * 1000);
-        hangs_up.then(|| rig.gateway.handle_hang_up(rig.now, client));
-        rig.gateway.handle_unread_since(client, since);
-        rig.send(client, "RPUSH bar job\r\n");
-        rig.wait(client, 50);
-        assert_eq!(has_sent_job(rig), is_sent, "{library} {hold} {pause} {hangs_up}");
-    }
+fn a_write_that_its_client_gave_up_while_the_node_was_paused_is_run() {
+    let rig = &mut rig_with_hold(600);
+    wake_to_a_push(rig);
+    assert!(has_sent_job(rig));
+}
+
+#[test]
+#[should_panic(expected = "the copy is sent")]
+fn known_bug_a_push_that_is_sent_twice_to_a_paused_node_runs_twice() {
+    let rig = &mut rig_with_hold(600);
+    wake_to_a_push(rig);
+    assert!(has_sent_job(rig));
+    rig.count(NEAR[0], 1);
+    let next = connect(rig, "redis-py");
+    rig.send(next, "RPUSH bar job\r\n");
+    rig.wait(next, 50);
+    assert!(!has_sent_job(rig), "the copy is sent");
+}
+
+#[test]
+#[should_panic(expected = "the copy is sent")]
+fn known_bug_a_push_ahead_of_a_parked_pop_runs_again_with_its_pipeline() {
+    let request = "RPUSH foo job\r\nBLPOP {bar}reply 2\r\n";
+    let rig = &mut rig_with_hold(600);
+    let first = connect(rig, "redis-py");
+    rig.send(first, request);
+    rig.wait(first, 5);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(first, 50), [":1"]);
+    rig.tell(NEAR[0], 1, 1, Outcome::Parked);
+    cut(rig);
+    assert!(rig.wait(first, 5000).is_empty() && has_sent_job(rig));
+    rig.gateway.handle_closed(rig.now, first);
+    let next = connect(rig, "redis-py");
+    rig.send(next, request);
+    rig.wait(next, 50);
+    assert!(!has_sent_job(rig), "the copy is sent");
 }
 
 #[test]

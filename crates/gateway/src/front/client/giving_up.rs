@@ -1,6 +1,6 @@
 //! A client that stops waiting for its held commands, and may send them again. See [`crate::node::retries`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use resp::Args;
@@ -10,7 +10,6 @@ use crate::node::Node;
 use crate::node::retries::{Fate, Likeness, Retries};
 use crate::pipeline::plan::Plan;
 use crate::pipeline::{Command, Failure, Wait};
-use crate::timing::ANSWER_WITHIN;
 
 /// How often a write looks whether another connection's, which it waits for, has an outcome.
 const FATE_CHECK: Duration = Duration::from_millis(100);
@@ -28,11 +27,10 @@ impl Client {
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            let replies = node.shards.show(|view| self.pipeline.forewarn(now, view));
+            let replies = self.pipeline.forewarn(now);
             if !replies.is_empty() {
                 node.unordered.insert(now, self.conduct.peer(), self.pipeline.pending_slots());
-                // Only a reset shows that these replies came too late, even for a push.
-                self.exchange.note_late_reply(now);
+                // The client may yet give up the rest of a long pipeline. A reset shows nothing: Jedis always closes with one.
                 for write in self.pipeline.forewarned().filter_map(likeness_in_doubt) {
                     self.exchange.note_write(now, Likeness { is_push: false, ..write });
                 }
@@ -44,9 +42,6 @@ impl Client {
         }
         while let Some(write) = self.pipeline.pop_unseen() {
             node.unordered.note_applied(self.conduct.peer(), write.number, &write.slots);
-            if let Some((shard, receipt)) = write.receipt {
-                node.shards.get_mut(shard).deliveries().doubt(receipt, true);
-            }
         }
     }
 
@@ -76,15 +71,14 @@ impl Client {
 
     /// The client has closed its side, though some of its input may be unread. What it has waited for is never sent.
     pub fn note_hang_up(&mut self, now: Duration, retries: &mut Retries) {
-        self.has_hung_up = true;
         // The next copy of each waits in its place.
         let waiting = self.twins.copies.iter_mut().filter(|it| it.1.orphan.is_some());
         let waiting = waiting.map(|(_, it)| Likeness { orphan: it.orphan.take(), ..*it });
         retries.note_abandoned(now, self.conduct.peer().host, waiting.collect());
         if (self.pipeline.is_held(now) || self.exchange.was_held()) && self.is_owed_reply() {
             let mut writes = self.exchange.take(|_| true);
-            for (number, command) in self.pipeline.held_in_doubt() {
-                let Some(write) = likeness_in_doubt(command) else { continue };
+            for (number, command) in unrepeatable(self.pipeline.held_in_doubt().collect()) {
+                let Some(write) = Likeness::of(command) else { continue };
                 let orphan = command.awaits_outcome().then_some((self.profile.id, number));
                 self.twins.orphans.extend(orphan.and(Some(number)));
                 writes.push(Likeness { orphan, ..write });
@@ -98,18 +92,6 @@ impl Client {
             let pushes = self.exchange.take(|it| it.is_push);
             retries.note_abandoned(now, self.conduct.peer().host, pushes);
         }
-    }
-
-    /// Whether input that may have lain in the socket for so long is from a library that has timed out on it.
-    /// Other clients may close without waiting for their replies.
-    #[inline]
-    pub(super) fn has_given_up_input(&self, waited: Duration) -> bool {
-        let library = &self.profile.library;
-        self.has_hung_up
-            && self.pipeline.holds_reads()
-            && waited >= self.patience.reply.max(ANSWER_WITHIN)
-            && !library.is_empty()
-            && !cluster::sends_without_reading(library)
     }
 
     /// A client that closes its socket with a reply unread resets the connection.
@@ -197,6 +179,24 @@ impl Client {
         let copy = self.twins.copies.pop_front_if(|it| it.0 == number);
         copy.inspect(|it| node.retries.forget_fate(it.1)).is_some()
     }
+}
+
+/// Leaves out of a pipeline's writes in doubt the stores whose copies may simply run.
+fn unrepeatable(writes: Vec<(u64, &Command)>) -> VecDeque<(u64, &Command)> {
+    // The copy of a take always runs, so a store behind it must too.
+    let first_take = writes.iter().find(|it| it.1.plan().takes()).map_or(u64::MAX, |it| it.0);
+    let (mut kept, mut later_keys, mut script_follows) = (VecDeque::new(), BTreeSet::new(), false);
+    for (number, command) in writes.into_iter().rev() {
+        let plan = command.plan();
+        let keys = plan.change.iter().flat_map(|it| &it.keys);
+        let would_undo = script_follows || keys.clone().any(|it| later_keys.contains(it));
+        if !plan.takes() && (!plan.has_only(only_stores) || would_undo && number < first_take) {
+            later_keys.extend(keys.copied());
+            script_follows |= plan.runs_script();
+            kept.push_front((number, command));
+        }
+    }
+    kept
 }
 
 fn likeness_in_doubt(write: &Command) -> Option<Likeness> {
