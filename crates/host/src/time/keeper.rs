@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gateway::{Gap, GapKind, ReplicaId, Turn};
-use wire::{Calendar, Request, Response, Status};
+use wire::{Request, Response, Status};
 
 use super::expectation::Expectation;
 use super::{BACKLOG, GatewayProof, HEAD_START_MAX, MachineTime, NOISE, Rule};
@@ -28,7 +28,8 @@ pub struct Timekeeper {
     /// Either side may be the first to run after a suspension.
     leapt: Option<Duration>,
     expectation: Expectation,
-    calendars: BTreeMap<ReplicaId, Calendar>,
+    /// When each replica last told its [calendar](wire::Calendar), and its milliseconds.
+    calendars: BTreeMap<ReplicaId, (Duration, i64)>,
     gaps: Vec<Gap>,
 }
 
@@ -107,11 +108,18 @@ impl Timekeeper {
                 report(Duration::MAX, None);
             }
         }
-        let former = self.calendars.insert(replica, status.calendar).or_else(|| {
-            let of_shard = self.calendars.iter().filter(|(it, _)| it.shard == replica.shard);
-            of_shard.map(|(_, &it)| it).min_by_key(|it| it.millis())
+        let millis = status.calendar.millis();
+        let own = self.calendars.insert(replica, (now, millis));
+        if own.is_some_and(|(_, former)| millis <= former) {
+            return;
+        }
+        // A replica that is new, or has been away, starts from what the rest of its shard has said meanwhile.
+        let away_from = own.map(|(heard, _)| heard + BACKLOG);
+        let meanwhile = self.calendars.iter().filter(|&(&it, &(heard, _))| {
+            it != replica && it.shard == replica.shard && Some(heard) > away_from
         });
-        let step = status.calendar.millis().saturating_sub(former.unwrap_or_default().millis());
+        let former = meanwhile.map(|(_, it)| it.1).min().max(own.map(|it| it.1));
+        let step = millis.saturating_sub(former.unwrap_or(millis));
         if step > 0 && Rule::CalendarsShowSuspensions.is_kept() {
             report(Duration::from_millis(step as u64), Some(replica.shard));
         }
