@@ -17,6 +17,6 @@ It also saw a `WB.ONCE` pop listed in doubt, though its retry had delivered the 
 
 **Cost.** The client of such a pipeline may time out. If it sends the pipeline again to another node, the push can run twice. If it hangs up and does not, the push may never run.
 
-**What remains.** Nobody is told if such a write fails later. Its shard may be full at the heal, it may hold an `XADD IDMP` that is too old by then, or a later write of its pipeline may have taken effect in another shard (`known_bug_a_push_that_is_overtaken_after_its_early_reply_is_dropped`).
+**What remains.** Nobody is told if such a write fails later. Its shard may be full at the heal, it may hold an `XADD IDMP` that is too old by then (`known_bug_a_push_beside_an_idempotent_entry_is_dropped_after_its_early_reply`), or a later write of its pipeline may have taken effect in another shard (`known_bug_a_push_that_is_overtaken_after_its_early_reply_is_dropped`).
 
 **Tests.** `it_outlives_a_connection_that_is_killed`, `a_pipeline_that_also_reads_or_takes_gets_no_early_reply_and_keeps_its_hold` and `an_early_reply_hides_no_refusal` in `crates/gateway/tests/pipelines/resends.rs`.

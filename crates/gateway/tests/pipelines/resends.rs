@@ -664,6 +664,27 @@ fn known_bug_a_held_idempotent_entry_is_refused_after_80_seconds() {
     assert!(heard.is_empty(), "it is refused within its hold");
 }
 
+#[test]
+#[should_panic(expected = "with IDMP p 1, it is dropped in silence after 90 s")]
+fn known_bug_a_push_beside_an_idempotent_entry_is_dropped_after_its_early_reply() {
+    for (option, seconds) in [("", 90), ("IDMP p 1", 10), ("IDMP p 1", 90)] {
+        let rig = &mut rig_with_hold(600);
+        rig.status.admits_repeats = true;
+        let client = connect(rig, "redis-py");
+        let entry = format!("XADD {{bar}}log {option} * a 1");
+        rig.send(client, &format!("MULTI\r\n{entry}\r\nRPUSH bar job\r\nEXEC\r\n"));
+        rig.wait(client, 5);
+        cut(rig);
+        assert!(errors(rig, client, seconds) == ["-UNKNOWN"] && has_sent_job(rig));
+        rig.open(NEAR[0], Duration::ZERO);
+        rig.wait(client, 200);
+        rig.tell(NEAR[0], 1, 1, Outcome::Void);
+        rig.submits.clear();
+        assert!(rig.wait(client, 500).is_empty());
+        assert!(has_sent_job(rig), "with {option}, it is dropped in silence after {seconds} s");
+    }
+}
+
 fn full_rig() -> Rig {
     let mut rig = rig_with_hold(0);
     rig.status = Status { full: true, admits_repeats: true, ..open() };

@@ -107,6 +107,28 @@ fn known_bug_a_subscription_that_begins_and_ends_out_of_a_shards_reach_misses_it
     assert!(!has_passed, "the reply has passed a message");
 }
 
+/// The first shard decides the transaction, and so publishes each key's `set`.
+#[test]
+#[should_panic(expected = r#"it hears ["expired", "set"]"#)]
+fn known_bug_a_keys_events_swap_if_the_shard_that_decided_its_transaction_is_passed_over() {
+    let mut script = Script::new(plan());
+    let [other, key] = [0, 1].map(|shard| script.tag(shard));
+    script.call_at(3, "CONFIG SET notify-keyspace-events K$x");
+    let line = script.subscriber(4, "subscribe", &[format!("__keyspace@0__:{key}")]);
+    script.wait(1000);
+    for node in 0..3 {
+        script.cut(4, node);
+        script.cut(node, 4);
+    }
+    let writer = script.connect_raw(3);
+    let transaction = ["MULTI", &format!("SET {other} 1"), &format!("SET {key} 1 PX 900"), "EXEC"];
+    assert_eq!(transaction.map(|it| script.call(writer, it))[3], "OK OK");
+    script.wait(5000);
+    script.heal();
+    let heard = script.payloads(line, 4000);
+    assert!(heard == ["set", "expired"] || !script.is_open(line), "it hears {heard:?}");
+}
+
 #[test]
 fn subscriptions_come_and_go_beside_a_shard_whose_machines_are_all_silent() {
     let mut script = Script::new(plan());

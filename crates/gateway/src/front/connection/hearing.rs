@@ -25,7 +25,7 @@ impl Hearing {
         is_own: impl Fn(&[u8]) -> bool,
     ) -> bool {
         let Hearing::After(last_time, last_rank) = *self else { return false };
-        // A key's notifications keep their order however late they come.
+        // A key's notifications from one shard keep their order however late they come.
         if let Some((database, key)) = keyspace::notified_key(channel, payload) {
             return is_own(key) && profile.may_access(database, key);
         }
