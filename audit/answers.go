@@ -140,10 +140,11 @@ func checkBystanders(h *History, r *Report) {
 	for _, f := range h.Faults {
 		for role, ops := range groupBy(h.Of("aside."), func(op *Op) string { return op.Role }) {
 			ops = slices.DeleteFunc(ops, func(op *Op) bool {
-				return op.Sent < f.From+3*sec || op.Got > f.To || f.Struck(op.Node) || h.isRestarting(op) || h.Lagged(op.Sent, op.Got) > 0
+				return op.Sent < f.From+3*sec || op.Got > f.To || f.Struck(op.Node) || h.isRestarting(op)
 			})
 			if failed := slices.DeleteFunc(slices.Clone(ops), (*Op).Done); len(ops) > 0 {
-				r.Expect(role[len("aside."):], len(failed) == 0, f.To, "%d of %d failed, such as %v", len(failed), len(ops), failed[:min(1, len(failed))])
+				hasNoExcuse := slices.ContainsFunc(failed, func(op *Op) bool { return h.Lagged(op.Sent, op.Got) == 0 })
+				r.Expect(role[len("aside."):], !hasNoExcuse && 20*len(failed) <= len(ops), f.To, "%d of %d failed, such as %v", len(failed), len(ops), failed[:min(1, len(failed))])
 			}
 		}
 	}

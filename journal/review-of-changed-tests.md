@@ -370,7 +370,7 @@ Each of the first four has a planted flaw, which the judge passed before and now
 | `ledger`, with 1,001 keys | It runs `--requeue --through`. Behind a relay that drops searches, a cut listing must exit with 1 | |
 | `bad_input` | The retry and the read share 90 s | |
 | Oversized writes | The cases inside `MULTI` are back, also for strict pipelines, and so is the mistyped transaction | |
-| The audit's `bystander` and its four siblings | No write may fail, where one in 20 could. `aside` and `aside-restarted` pass so | One during which the recorder itself stood still |
+| The audit's `bystander` and its four siblings | No write may fail, where one in 20 could. `aside` and `aside-restarted` pass so | One in 20, if the recorder itself stood still during each |
 
 The audit's `restored` takes "no such key" for an empty log. That is as strict, since every write that was acknowledged before the moment must then be in it.
 
@@ -387,3 +387,18 @@ The audit's `restored` takes "no such key" for an empty log. That is as strict, 
 **Seeds that were left untraced** now take other courses, so a pass says little about their old failures. 39300087, 39300363 and 39300392 pass at `2ef793f1`. One of the 56 with streamed reads shows [a known bug](bugs/streamed-quorum-reads-are-slow.md).
 In 52000353 a `FLUSHALL` took 2.7 s at that commit, and it passes at `a44dfc97`. Seed 0 of `--only --moves --crossings --pubsub` fails at both: a `FLUSHALL` has no answer 1.8 s after the reply ahead of it, while most lanes are sealed.
 In seeds 31 and 39 of those features, at `2ef793f1`, a write to held keys took 2.7 and 2.0 s. None of these is traced further.
+
+### A last independent reading
+
+It covered the tests that changed just before 0.2.1. Four places had become less strict, and are mended.
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The audit's `bystander` | Its first tightening left out every write during a lag of the recorder | Those keep the old limit |
+| The judge, on `TRYAGAIN` behind an `OOM` | Any command could get it | Only a `WB.ONCE` or `XADD IDMP` that is no pop |
+| `retries_behind_an_oom_go_to_their_shard…` | It did not demand that they do | It does |
+| The three tests of spreading news | Every machine had a seat | They also run with none |
+
+Nine `known_bug_` tests could have failed as expected for another reason. Each now first checks a control, or which call went wrong.
+Three tests of real clusters sent a write with no hold, which a busy machine could refuse. They now hold it.
+`take_unread` still waits for 30 commits, and not for a sign that the reply is confirmed.

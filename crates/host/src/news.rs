@@ -282,8 +282,8 @@ mod tests {
     }
 
     impl Fleet {
-        fn of(count: usize) -> Fleet {
-            let machines = (0..count).map(|me| Fleet::machine(me, count)).collect();
+        fn of(count: usize, have_seats: bool) -> Fleet {
+            let machines = (0..count).map(|me| Fleet::machine(me, count, have_seats)).collect();
             let (is_up, dialling) = (vec![true; count], Vec::new());
             let mut fleet =
                 Fleet { machines, is_up, now: Duration::ZERO, dialling, calls: 0, largest_note: 0 };
@@ -291,11 +291,11 @@ mod tests {
             fleet
         }
 
-        fn machine(me: usize, count: usize) -> Spreader {
+        fn machine(me: usize, count: usize, has_seat: bool) -> Spreader {
             let mut machine = Spreader::new(me.to_string(), News::default(), me as u64 * 7919);
             let peer = |it: usize| Peer { name: it.to_string(), is_near: it % 4 == me % 4 };
             machine.set_peers((0..count).map(peer).collect());
-            machine.set_has_seat(true);
+            machine.set_has_seat(has_seat);
             machine
         }
 
@@ -325,6 +325,13 @@ mod tests {
         }
     }
 
+    /// Spares differ in whether their file has come from another.
+    fn news_of(machine: &Spreader) -> News {
+        let mut news = News::clone(machine.news());
+        news.file.iter_mut().for_each(|it| it.is_from_spare &= machine.has_seat);
+        news
+    }
+
     fn file(revision: u32, time: u64) -> News {
         News {
             file: Some(Edition { revision, time, text: "x".repeat(999), ..Edition::default() }),
@@ -341,15 +348,17 @@ mod tests {
 
     #[test]
     fn a_change_reaches_a_thousand_machines_in_two_seconds_and_then_costs_a_digest_a_second() {
-        let mut fleet = Fleet::of(1000);
-        fleet.machines[7].publish(fleet.now, &file(1, 5));
-        fleet.run(2);
-        assert!(fleet.machines.iter().all(|it| **it.news() == file(1, 5)));
-        assert!(fleet.calls < 12 * 1000, "{}", fleet.calls);
-        fleet.run(1);
-        fleet.run(10);
-        assert_eq!(fleet.calls, 10 * 1000);
-        assert!(fleet.largest_note <= 32, "{}", fleet.largest_note);
+        for have_seats in [true, false] {
+            let mut fleet = Fleet::of(1000, have_seats);
+            fleet.machines[7].publish(fleet.now, &file(1, 5));
+            fleet.run(2);
+            assert!(fleet.machines.iter().all(|it| news_of(it) == file(1, 5)));
+            assert!(fleet.calls < 12 * 1000, "{}", fleet.calls);
+            fleet.run(1);
+            fleet.run(10);
+            assert_eq!(fleet.calls, 10 * 1000);
+            assert!(fleet.largest_note <= 32, "{}", fleet.largest_note);
+        }
     }
 
     #[test]
@@ -358,7 +367,7 @@ mod tests {
             let mut teller = Spreader::new("0".into(), file(3, 40), 0);
             teller.set_has_seat(first_has_seat);
             for me in 1..4 {
-                let mut holder = Fleet::machine(me, 4);
+                let mut holder = Fleet::machine(me, 4, true);
                 let mut note = teller.handle_note(Duration::ZERO, holder.first_note()).unwrap();
                 let is_restored = me == 3;
                 if is_restored {
@@ -398,29 +407,33 @@ mod tests {
 
     #[test]
     fn rival_news_merges_alike_everywhere() {
-        let mut fleet = Fleet::of(40);
-        let all = [file(1, 9), file(2, 4), file(2, 3), spare("a"), spare("b")];
-        for (machine, news) in fleet.machines.iter_mut().zip(&all) {
-            machine.publish(fleet.now, news);
-        }
-        fleet.run(3);
-        for news in fleet.machines.iter().map(Spreader::news) {
-            assert_eq!(news.file, file(2, 4).file);
-            assert!(news.joined.keys().eq(["a", "b"]));
+        for have_seats in [true, false] {
+            let mut fleet = Fleet::of(40, have_seats);
+            let all = [file(1, 9), file(2, 4), file(2, 3), spare("a"), spare("b")];
+            for (machine, news) in fleet.machines.iter_mut().zip(&all) {
+                machine.publish(fleet.now, news);
+            }
+            fleet.run(3);
+            for news in fleet.machines.iter().map(news_of) {
+                assert_eq!(news.file, file(2, 4).file);
+                assert!(news.joined.keys().eq(["a", "b"]));
+            }
         }
     }
 
     #[test]
     fn a_machine_that_nobody_calls_catches_up_though_most_of_its_peers_are_gone() {
-        let mut fleet = Fleet::of(200);
-        fleet.is_up = (0..200).map(|it| it < 20).collect();
-        fleet.machines[0].publish(fleet.now, &file(1, 5));
-        fleet.run(20);
-        for me in 200..220 {
-            fleet.machines.push(Fleet::machine(me, 200));
-            fleet.is_up.push(true);
+        for have_seats in [true, false] {
+            let mut fleet = Fleet::of(200, have_seats);
+            fleet.is_up = (0..200).map(|it| it < 20).collect();
+            fleet.machines[0].publish(fleet.now, &file(1, 5));
+            fleet.run(20);
+            for me in 200..220 {
+                fleet.machines.push(Fleet::machine(me, 200, have_seats));
+                fleet.is_up.push(true);
+            }
+            fleet.run(2);
+            assert!(fleet.machines[200..].iter().all(|it| news_of(it) == file(1, 5)));
         }
-        fleet.run(2);
-        assert!(fleet.machines[200..].iter().all(|it| **it.news() == file(1, 5)));
     }
 }

@@ -107,7 +107,9 @@ fn known_bug_a_job_that_a_proxy_cannot_pass_on_is_listed_only_when_the_proxy_giv
     assert_eq!(call(&mut proxy, "LPOP jobs"), Reply::bulk("job"));
     // With its drop-in, HAProxy would have reset the connection by the end of this.
     call(&mut operator, "BLPOP empty 8");
-    assert_eq!(unclaimed(&mut operator, "jobs"), [Reply::bulk("job")], "the job is in no ledger");
+    let listed = unclaimed(&mut operator, "jobs");
+    assert!(!listed.is_empty(), "the job is in no ledger");
+    assert_eq!(listed, [Reply::bulk("job")]);
 }
 
 #[test]

@@ -740,6 +740,7 @@ fn retries_behind_an_oom_go_to_their_shard_and_do_not_keep_its_fence_up() {
         let seq = ops_sent(rig).len() + 1;
         rig.send(client, &format!("WB.ONCE id{turn} RPUSH bar job\r\n"));
         replies.extend(rig.wait(client, 90));
+        assert_eq!(ops_sent(rig).len() == seq, !(4..=5).contains(&turn), "{turn}");
         if let Some(op) = ops_sent(rig).get(seq - 1) {
             let marked = wire::Op::screen_of(op).is_some();
             assert_eq!(marked, (2..=3).contains(&turn), "{turn}");

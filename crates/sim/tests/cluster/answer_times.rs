@@ -248,7 +248,7 @@ fn only_a_line_at_its_own_shard_gives_a_write_more_time() {
 }
 
 #[test]
-#[should_panic(expected = "calm answer time")]
+#[should_panic(expected = "a read is late")]
 fn known_bug_streamed_quorum_reads_of_busy_keys_in_two_shards_take_three_times_as_long() {
     let mut script = Script::new(Plan { reads: cluster::ReadProof::Quorum, ..Plan::new(2, 4) });
     let (writers, reader) = ([0, 1, 2, 3].map(|it| script.client(it)), script.client(2));
@@ -263,5 +263,9 @@ fn known_bug_streamed_quorum_reads_of_busy_keys_in_two_shards_take_three_times_a
         script.wait(1);
     }
     script.wait(3000);
-    script.end();
+    script.wind_down().unwrap();
+    if let Err(breach) = judge_history(&script.history, script.plan()) {
+        assert!(Err(breach.promise) == LATE && breach.detail.contains("GET {"), "{breach}");
+        panic!("a read is late: {breach}");
+    }
 }

@@ -123,17 +123,17 @@ fn reads_on_a_detour_do_not_delay_those_of_the_region_that_takes_them() {
 }
 
 /// Returns whether ap has caught up by the end.
-fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest_pop: u64, slowest_read: u64) -> bool {
+fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest: &[(Command, u64)]) -> bool {
     let mut scene = hot_shard(tunnels_of(megabytes * 1e6), &[0, 1, 2, 3], 760.0);
     scene.run(cut_at);
     cut_and_heal(&mut scene, 5000);
     let span = scene.run(5000);
     scene.run(1500);
-    for (command, most) in [(Command::Pop, slowest_pop), (Command::Get(20), slowest_read)] {
+    for (command, most) in slowest.iter().cloned() {
         let calls = scene.load.measure(&span, |it| it.command == command && it.node % 4 != AP);
         assert!(
             calls.failed() == 0 && calls.percentile(100) < millis(most),
-            "the heal is felt: {calls}"
+            "the heal is felt by {command:?}: {calls}"
         );
     }
     time_to_count(&mut scene, 100).is_some()
@@ -142,23 +142,23 @@ fn heal_on_full_links(megabytes: f64, cut_at: u64, slowest_pop: u64, slowest_rea
 /// What ap had missed, and the answers to its reads, used to queue ahead of the other regions' commits for seconds.
 #[test]
 fn a_region_that_heals_is_hardly_felt_where_links_have_little_room() {
-    assert!(heal_on_full_links(60.0, 1000, 400, 200));
-    assert!(heal_on_full_links(20.0, 1000, 1000, 500));
+    assert!(heal_on_full_links(60.0, 1000, &[(Command::Pop, 400), (Command::Get(20), 200)]));
+    assert!(heal_on_full_links(20.0, 1000, &[(Command::Pop, 1000), (Command::Get(20), 500)]));
 }
 
 #[test]
 fn a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours() {
     for cut_at in [1100, 1300, 1700] {
-        assert!(heal_on_full_links(30.0, cut_at, 1000, 500));
+        assert!(heal_on_full_links(30.0, cut_at, &[(Command::Pop, 1000), (Command::Get(20), 500)]));
     }
 }
 
 /// More than half of all moments show it, and any change of timing picks others.
 #[test]
-#[should_panic(expected = "the heal is felt")]
+#[should_panic(expected = "the heal is felt by Pop")]
 fn known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull() {
     for cut_at in (1200..2400).step_by(100) {
-        heal_on_full_links(20.0, cut_at, 1000, 500);
+        heal_on_full_links(20.0, cut_at, &[(Command::Pop, 1000)]);
     }
 }
 

@@ -99,6 +99,9 @@ fn known_bug_a_notification_is_repeated_by_a_master_that_takes_a_running_home_fo
 fn known_bug_a_notification_is_missed_if_its_home_dies_before_it_has_sent_it() {
     let mut script = Script::new(plan());
     let (key, lines) = subscribe_at_both_masters(&mut script);
+    assert_eq!(script.call_at(1, &format!("SET {key} 0")), "OK");
+    let heard = lines.map(|line| script.heard_within(line, 1000)).concat();
+    assert_eq!(heard.iter().filter(|it| it.ends_with(&key)).count(), 1, "{heard:?}");
     script.call(lines[1], "SUBSCRIBE bulk");
     script.stop_reading(lines[1], millis(5000));
     (0..4).for_each(|_| _ = script.call_at(1, "PUBLISH bulk unread"));

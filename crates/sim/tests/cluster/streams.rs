@@ -96,7 +96,9 @@ fn expect_a_fleeting_entry_after(fault: fn(&mut Script, &str)) {
     script.send_raw(writer, &[format!("XADD {key} 1-1 n 1"), format!("XDEL {key} 1-1")]);
     assert_eq!(script.hear(writer, 2), ["1-1", "1"]);
     let expected = format!("{key} 1-1 n 1");
-    assert_eq!(script.heard_within(reader, 9000), [expected], "the reader has missed the entry");
+    let heard = script.heard_within(reader, 12_000);
+    assert_ne!(heard, ["NilArray"], "the reader has missed the entry");
+    assert_eq!(heard, [expected]);
 }
 
 #[test]

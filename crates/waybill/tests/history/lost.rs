@@ -157,13 +157,11 @@ fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_
 #[should_panic(expected = "the lost job has passed for delivered")]
 fn known_bug_without_an_id_an_equal_job_hides_a_lost_one_if_no_node_was_away() {
     let cluster = TestCluster::start(1);
-    take(&mut patient_client(&cluster, "eu"), &["twin".into()]);
+    take(&mut patient_client(&cluster, "eu"), &["single".into(), "twin".into()]);
     call(&mut patient_client(&cluster, "eu"), "lpush queue twin");
-    eventually("a verdict", || {
-        let printed = waybill(&cluster, "lost --from schedule --into queue --grace 0s");
-        assert_ne!(printed.code, 0, "the lost job has passed for delivered");
-        printed.output.contains("twin").then_some(())
-    });
+    let lost = lost_by(&cluster, "lost --from schedule --into queue --grace 0s");
+    assert_ne!(lost, ["single"], "the lost job has passed for delivered");
+    assert_eq!(lost, ["single", "twin"]);
 }
 
 #[test]
@@ -418,6 +416,7 @@ fn put_back_after_a_run(commands: &[&str]) {
     eventually("a verdict", || {
         waybill(&cluster, &format!("{LOST} --put-back")).errors.is_empty().then_some(())
     });
+    assert_eq!(call(&mut client, &format!("zscore schedule {}", job(0))), Reply::Nil);
     assert_eq!(
         call(&mut client, "zcard schedule"),
         Reply::Integer(0),

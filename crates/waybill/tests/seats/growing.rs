@@ -147,7 +147,9 @@ fn news_does_not_remove_the_only_shard_that_serves() {
     for name in ["us-east-0", "us-west-0", "eu-0", "ap-0"] {
         await_line(&cluster, name, "was not taken up: it removes shard 0");
     }
-    assert_eq!(call(&mut cluster.client("eu-0"), "LPOP jobs"), Reply::bulk("kept"));
+    let mut client = cluster.client("eu-0");
+    call(&mut client, "WB.HOLD 60000");
+    assert_eq!(call(&mut client, "LPOP jobs"), Reply::bulk("kept"));
 }
 
 #[test]

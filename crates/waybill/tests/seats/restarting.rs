@@ -87,7 +87,9 @@ fn a_node_that_is_formed_by_mistake_amid_an_upgrade_joins_and_does_not_finish_it
         .unwrap();
     cluster.start("eu-0").unwrap();
     cluster.wait_ready("eu-0").unwrap();
-    assert_eq!(call(&mut cluster.client("eu-0"), "INCR counter"), Reply::Integer(1));
+    let mut client = cluster.client("eu-0");
+    call(&mut client, "WB.HOLD 60000");
+    assert_eq!(call(&mut client, "INCR counter"), Reply::Integer(1));
     assert!(succeeds(&cluster, "upgrade").starts_with(&format!("Runs at level {level}.")));
 }
 

@@ -18,7 +18,9 @@ fn take_unread(cluster: &TestCluster, left: i64) -> std::net::TcpStream {
 /// `eu-0` has stopped, and has saved two jobs. A backup was taken between their pops.
 fn stop_with_saved_jobs() -> TestCluster {
     let cluster = start(1, 1, NEVER);
-    call(&mut cluster.client("ap-0"), "RPUSH jobs first second");
+    let mut producer = cluster.client("ap-0");
+    call(&mut producer, "WB.HOLD 60000");
+    call(&mut producer, "RPUSH jobs first second");
     let first = take_unread(&cluster, 1);
     succeeds(&cluster, "backup --name ap-0 --to whole");
     let second = take_unread(&cluster, 0);
