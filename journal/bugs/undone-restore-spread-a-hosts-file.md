@@ -8,5 +8,6 @@
 
 **Fix.** The note counts only while some shard's folder is from that restore.
 Deleting it in `undo-restore` would have missed the operator who deletes the shard's folder instead, and the undo that is taken back.
+A second check found that a later `restore --shard` made the note count again. That now deletes a note which no longer counts.
 
 **Test.** `a_restore_that_was_undone_spreads_no_hosts_file` in `crates/waybill/tests/seats/restoring.rs`.

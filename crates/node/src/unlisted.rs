@@ -1,6 +1,7 @@
 //! The jobs in doubt that a node could tell no ledger of before it stopped. They wait in its folder for its next start.
 //! If it is a spare by then, it has no gateway, and a holder lists them for it.
 
+use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -51,6 +52,34 @@ fn delete(path: &Path) {
     if let Err(error) = fs::remove_file(path) {
         warn!("cannot delete {}: {error}", path.display());
     }
+}
+
+/// Copies the saved jobs to the folder of a shard that a restore is about to set aside. The restored node passes over
+/// some of them, and lists the others in ledgers that an undo takes away.
+pub(crate) fn keep_for_undo(folder: &Path, shard: &Path) -> Result<()> {
+    add_to(shard, folder).map(drop)
+}
+
+/// Makes the jobs that were [kept](keep_for_undo) the node's again.
+pub(crate) fn take_back(folder: &Path, shard: &Path) -> Result<()> {
+    if add_to(folder, shard)? {
+        delete(&shard.join(NAME));
+    }
+    Ok(())
+}
+
+/// Returns whether the `source` folder has any jobs.
+fn add_to(folder: &Path, source: &Path) -> Result<bool> {
+    let (mut saved, path) = (read(&source.join(NAME))?, folder.join(NAME));
+    if saved.jobs.is_empty() {
+        return Ok(false);
+    }
+    let mut seen = HashSet::new();
+    saved.jobs.extend(read(&path)?.jobs);
+    saved.jobs.retain(|it| seen.insert(it.encode_to_vec()));
+    crate::news::replace(folder, NAME, &saved.encode_to_vec())
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(true)
 }
 
 /// Has holders list the jobs in a spare's folder. If the spare gets a seat first, its own gateway does that.

@@ -294,10 +294,10 @@ fn print_applied_file(file: &AppliedFile, restore: &backup::Restore, path: &Path
         AppliedFile::Unreadable(why) => {
             println!("warning: {why:#}. {name} keeps the one that it has.")
         }
-        AppliedFile::LeftOut => println!(
-            "{from} has a later cluster file, but {path} lacks the `backup.to` that its revision had in that \
-             cluster. So {name} is taken for part of a copy, and keeps {path}. If it is not, put that setting \
-             back and restore again."
+        AppliedFile::TakenWithOwnStore => println!(
+            "{from} has revision {} of the cluster file, which {name} now uses, except for its `[backup]`. \
+             That stays as in {path}, where `backup.to` has been changed or taken out.",
+            config.revision
         ),
         AppliedFile::InUse => println!(
             "{from} has a later cluster file, but its cluster is still writing its archive. So {name} \

@@ -168,13 +168,17 @@ pub fn usual_masters(directory: &Directory, shards: &Shards) -> BTreeSet<String>
 }
 
 /// The gateway's map, with a token slot for each added shard that it has not heard. So a list that is given just after
-/// a start also has a keeper of that shard, and its home or a marker.
+/// a start also has a keeper of that shard, and its home or a marker. No slot that another shard claims is taken.
 fn advertised_map(shards: &Shards) -> Cow<'_, SlotMap> {
     let mut map = Cow::Borrowed(shards.map());
+    let mut unclaimed = None;
     for shard in shards.owners().unmapped() {
-        let shares = shards.ids().map(|it| map.slots(it).intersection(&hash_slots()));
+        let free = unclaimed.get_or_insert_with(|| shards.owners().unclaimed(hash_slots()));
+        let shares = shards.ids().map(|it| map.slots(it).intersection(free));
         if let Some(slot) = shares.max_by_key(SlotSet::len).and_then(|it| it.first()) {
-            map.to_mut().assign(&SlotSet::from(slot..slot + 1), shard);
+            let token = SlotSet::from(slot..slot + 1);
+            map.to_mut().assign(&token, shard);
+            *free = free.difference(&token);
         }
     }
     map

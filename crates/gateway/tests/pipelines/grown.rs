@@ -152,3 +152,15 @@ fn a_list_of_masters_leaves_out_a_shard_that_has_yet_to_join() {
     rig.send(client, "CLUSTER NODES\r\n");
     assert_eq!(rig.listen(client, 10).matches("master").count(), 1);
 }
+
+/// The added shards have been drained, and are down.
+#[test]
+fn a_list_of_masters_gives_an_unheard_shard_no_slot_that_another_claims() {
+    let mut rig = Rig::in_grown_cluster_of(4);
+    rig.open(NEAR[0], Duration::ZERO);
+    let (owned, active) = (founding_slots(NEAR[0].shard, 1), vec![0, 1, 2, 3]);
+    rig.respond(NEAR[0], Response::Holdings(Holdings { owned, active, ..Holdings::default() }));
+    let client = rig.client_at(Entrance::Cluster);
+    rig.send(client, "CLUSTER NODES\r\n");
+    assert_eq!(rig.listen(client, 10).matches("master").count(), 1);
+}

@@ -9,6 +9,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, bail};
 use bucket::Access;
 use cluster::{Config, Edition, Holder, Holders, News, Node};
+use toml_edit::DocumentMut;
 
 use super::note::today;
 use super::{Archive, Source, date_ranges};
@@ -32,8 +33,8 @@ pub enum AppliedFile {
     Unreadable(anyhow::Error),
     /// Its cluster still runs elsewhere, so this is a copy, which must keep out of that one's archive.
     InUse,
-    /// Its store has been taken out of the node's own file, so this is a copy too.
-    LeftOut,
+    /// Its store has been changed in the node's own file, or taken out. The node takes all but its `[backup]`.
+    TakenWithOwnStore,
 }
 
 /// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
@@ -61,7 +62,7 @@ impl<'a> RestoredNews<'a> {
         // This restore may go back to what an earlier one has left behind.
         news.restoration.take_if(|_| is_whole);
         news.file.iter_mut().for_each(|it| it.is_from_spare = false);
-        let present = own.in_force(Some(name), &news)?.1;
+        let (text, present) = own.in_force(Some(name), &news)?;
         let stamp = |it: &Edition| (it.revision, it.time);
         let is_later = |it: &Edition| {
             it.revision > present.revision
@@ -71,15 +72,24 @@ impl<'a> RestoredNews<'a> {
             && let later = own.adapt(None, &found.text)?
             && continues(&later, &present)
         {
-            let is_left_out = later.backup.to.is_some()
+            let found = Edition { is_from_spare: false, ..found };
+            let has_other_store = later.backup.to != present.backup.to;
+            let is_edited = has_other_store
+                && later.backup.to.is_some()
                 && found.store_since.is_some_and(|it| it <= present.revision);
+            let edited = is_edited.then(|| with_store_of(text, &present, &found)).transpose()?;
             // If this node's own peers have an applied file, they are the ones that write.
-            let is_copy = later.backup.to != present.backup.to
-                && (is_left_out || is_being_archived(&later).unwrap_or(false))
-                && inquire(path, name)?.1.file_rank() < Some(found.rank());
-            if is_copy {
-                file = if is_left_out { AppliedFile::LeftOut } else { AppliedFile::InUse };
-            } else if news.merge(&Edition { is_from_spare: false, ..found }.into()) {
+            let may_be_copy = has_other_store && {
+                let theirs = inquire(path, name)?.1.file_rank();
+                theirs < Some(found.rank()) || theirs == edited.as_ref().map(Edition::rank)
+            };
+            if may_be_copy && is_being_archived(&later).unwrap_or(false) {
+                file = AppliedFile::InUse;
+            } else if let Some(edited) = edited.filter(|_| may_be_copy) {
+                if news.merge(&edited.into()) {
+                    file = AppliedFile::TakenWithOwnStore;
+                }
+            } else if news.merge(&found.into()) {
                 file = AppliedFile::Taken;
             }
         }
@@ -103,6 +113,16 @@ impl<'a> RestoredNews<'a> {
     pub fn save(self) -> Result<()> {
         self.own.save_news(self.name, &self.news)
     }
+}
+
+/// The `found` edition with the `[backup]` of the `present` file, which has this `text`.
+fn with_store_of(text: &str, present: &Config, found: &Edition) -> Result<Edition> {
+    let mut file: DocumentMut = found.text.parse()?;
+    file.remove("backup");
+    if let Some(table) = text.parse::<DocumentMut>()?.remove("backup") {
+        file.insert("backup", table);
+    }
+    Ok(Edition { text: file.to_string(), store_since: Some(present.revision), ..*found })
 }
 
 /// Watches the archive until its next segment is overdue.

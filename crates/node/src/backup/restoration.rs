@@ -34,6 +34,12 @@ pub(crate) fn is_pending(folder: &Path) -> bool {
     pending(folder).is_some()
 }
 
+/// A later restore of single shards would otherwise make the note count again.
+pub(super) fn forget_if_undone(folder: &Path) -> anyhow::Result<()> {
+    let is_undone = matches!(Note::read(folder), Ok(Some(_))) && !is_pending(folder);
+    if is_undone { Note::remove(folder) } else { Ok(()) }
+}
+
 pub(crate) fn publish_once_serving(
     desk: Arc<Desk>,
     folder: PathBuf,

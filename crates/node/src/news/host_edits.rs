@@ -22,33 +22,35 @@ pub fn undone(own: &str, applied: Option<&str>, new: &str) -> Vec<String> {
     let is_base =
         |it: &&Table| it.contains_key("edition") && it.get("edition") == own.get("edition");
     let Some(base) = [&new, &applied].into_iter().find(is_base) else { return Vec::new() };
-    edits_since(&own, base, &new).0
+    undone_since(&own, base, &new, false)
 }
 
 /// The same before a cluster's first edition, where the file that most hosts began with is the `base`.
 ///
 /// If most hosts have that `own` file, and the new one has any of its edits, it was made from that, and means the rest.
+/// Even so it is not taken to mean that a user gets back what it has lost.
 pub fn undone_by_first(own: &str, is_on_most_hosts: bool, base: &str, new: &str) -> Vec<String> {
     let [own, base, new] = [own, base, new].map(|it| it.parse::<Table>().unwrap_or_default());
     let revision = |it: &Table| it.get("revision").and_then(Value::as_integer);
-    let (undone, kept) = edits_since(&own, &base, &new);
-    let is_meant = is_on_most_hosts && !kept.is_empty();
-    if revision(&own) < revision(&base) || is_meant { Vec::new() } else { undone }
+    if revision(&own) < revision(&base) {
+        return Vec::new();
+    }
+    undone_since(&own, &base, &new, is_on_most_hosts)
 }
 
-/// The edited settings that the `new` file puts back, and the others.
-fn edits_since(own: &Table, base: &Table, new: &Table) -> (Vec<String>, Vec<String>) {
+/// The edited settings that the `new` file puts back. See [`undone_by_first`] for one that `may_be_copy` of `own`.
+fn undone_since(own: &Table, base: &Table, new: &Table, may_be_copy: bool) -> Vec<String> {
     let [own, base, new] = [own, base, new].map(|table| {
         let mut settings = Settings::new();
         add_table("", table, &mut settings);
         settings
     });
     let edited = own.keys().chain(base.keys()).filter(|it| own.get(it) != base.get(it));
-    let names = |are_undone: bool| {
-        let keys = edited.clone().filter(|it| (new.get(it) == base.get(it)) == are_undone);
-        BTreeSet::from_iter(keys.map(|(name, _)| name.clone())).into_iter().collect()
-    };
-    (names(true), names(false))
+    let is_copy = may_be_copy && edited.clone().any(|it| new.get(it) == own.get(it));
+    let undone = edited.filter(|it| new.get(it) == base.get(it));
+    let unmeant =
+        undone.filter(|it| !is_copy || it.0.starts_with("user.") && base.contains_key(it));
+    BTreeSet::from_iter(unmeant.map(|(name, _)| name.clone())).into_iter().collect()
 }
 
 fn add_table(prefix: &str, table: &Table, settings: &mut Settings) {
@@ -77,6 +79,16 @@ fn add_list(name: &str, items: &[Value], settings: &mut Settings) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_file_is_no_copy_by_another_value_and_never_means_a_removed_user() {
+        let file = |a, b, users| format!("a = {a}\nb = {b}\nuser = [{users}]");
+        let app = "{ name = 'app' }";
+        let undone_by =
+            |new: String| undone_by_first(&file(2, 2, ""), true, &file(1, 1, app), &new);
+        assert_eq!(undone_by(file(3, 1, app)), ["b", "user.app.name"]);
+        assert_eq!(undone_by(file(2, 1, app)), ["user.app.name"]);
+    }
 
     #[test]
     fn only_what_a_new_file_puts_back_is_undone() {

@@ -80,7 +80,7 @@ fn save(folder: &Path, name: &str, message: &impl Message) -> Result<()> {
 }
 
 /// A crash leaves the old file or the new one.
-pub(super) fn replace(folder: &Path, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+pub(crate) fn replace(folder: &Path, name: &str, bytes: &[u8]) -> std::io::Result<()> {
     let (disk, draft) = (RealDisk::new(folder)?, format!("{name}.draft"));
     let mut file = disk.create(&draft)?;
     file.write_at(0, bytes)?;

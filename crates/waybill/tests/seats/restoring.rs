@@ -127,6 +127,9 @@ fn a_restore_that_was_undone_spreads_no_hosts_file() {
     let saved =
         node::news::last_applied(&cluster.config_path(), Operator::named(&cluster, "own").text());
     assert_eq!(saved, None);
+    cluster.kill("all").unwrap();
+    succeeds(&cluster, "restore --name eu-0 --from whole --replace --shard 0");
+    assert!(!cluster.data_dir("eu-0").join("restored").exists());
 }
 
 /// Waits until the restored cluster and `eu-spare-0` have the first file, and applies another.
@@ -206,8 +209,22 @@ fn a_copy_of_a_stopped_cluster_does_not_get_back_the_archive_that_was_taken_out_
     let store = tempfile::tempdir().unwrap();
     let (cluster, table) = archived_cluster(store.path(), 1);
     cluster.kill("all").unwrap();
-    assert!(!copy_is_archived(&cluster, &table, "part of a copy"));
+    assert!(!copy_is_archived(&cluster, &table, "except for its `[backup]`"));
     assert!(copy_is_archived(&cluster, "", "has revision 2"));
+}
+
+#[test]
+fn a_restore_with_a_new_store_keeps_the_rest_of_the_applied_file() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (cluster, _) = archived_cluster(old.path(), 1);
+    cluster.kill("all").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    let hosts = Operator { path: cluster.config_path(), password: None };
+    hosts.replace(old.path().to_str().unwrap(), new.path().to_str().unwrap());
+    succeeds(&cluster, "restore --name eu-0 --from whole");
+    let config = node::news::last_in_force(&hosts.path, "eu-0").unwrap();
+    assert_eq!(config.limits.max_clients, 77);
+    assert_eq!(config.backup.to, cluster::Config::load(&hosts.path).unwrap().backup.to);
 }
 
 /// The copy has the very files with which the cluster itself would be restored.
@@ -218,4 +235,19 @@ fn known_bug_a_copy_of_a_stopped_cluster_takes_up_an_archive_that_is_later_than_
     let (cluster, _) = archived_cluster(store.path(), 2);
     cluster.kill("all").unwrap();
     assert!(!copy_is_archived(&cluster, "", "Restored"), "the copy has the archive");
+}
+
+/// The applied file tells only since when it has had its present store.
+#[test]
+#[should_panic(expected = "the copy has the archive")]
+fn known_bug_a_copy_of_a_stopped_cluster_takes_up_an_archive_that_has_moved() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let table = format!("backup.to = 'file://{}'", old.path().display());
+    let cluster = TestCluster::start_with(1, |it| (it.tls, it.settings) = (true, table.clone()));
+    Operator::named(&cluster, "own")
+        .replace(old.path().to_str().unwrap(), new.path().to_str().unwrap())
+        .runs("apply", 0, "Revision 2");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("all").unwrap();
+    assert!(!copy_is_archived(&cluster, &table, "Restored"), "the copy has the archive");
 }

@@ -64,3 +64,16 @@ fn a_saved_job_is_not_listed_if_a_restore_has_undone_its_pop() {
     assert!(listed.len() == 1 && format!("{listed:?}").contains("first"), "{listed:?}");
     assert_eq!(call(&mut cluster.client("ap-0"), "LINDEX jobs 0"), Reply::bulk("second"));
 }
+
+#[test]
+fn saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone() {
+    let cluster = stop_with_saved_jobs();
+    for (command, listed) in [("restore --from whole --replace", 1), ("undo-restore", 2)] {
+        cluster.kill("all").unwrap();
+        for name in ["us-east-0", "us-west-0", "eu-0", "ap-0"] {
+            succeeds(&cluster, &format!("{command} --name {name}"));
+        }
+        cluster.start("all").unwrap();
+        assert_eq!(await_listed(&cluster).len(), listed);
+    }
+}
