@@ -133,6 +133,14 @@ fn a_reply_is_late_once_its_library_would_have_given_up() {
     }
 }
 
+/// While a replica restarts, a pop goes through another region. This worker waits for it, and reads it.
+#[test]
+#[should_panic(expected = "a delivered job is in doubt")]
+fn known_bug_a_job_that_glide_gets_through_another_region_is_listed() {
+    assert!(!is_doubted(Rig::new(), "redis-py", "LPOP bar", 240));
+    assert!(!is_doubted(Rig::new(), "GlidePy", "LPOP bar", 240), "a delivered job is in doubt");
+}
+
 #[test]
 fn the_cluster_file_can_say_how_long_clients_wait() {
     let rig = || {

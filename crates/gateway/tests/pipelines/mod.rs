@@ -12,6 +12,7 @@ mod late_replies;
 mod leaving;
 mod long_gaps;
 mod open_connections;
+mod other_nodes;
 mod resends;
 mod retries;
 mod rig;

@@ -191,8 +191,8 @@ fn no_two_processes_give_their_runs_one_time_though_one_has_replaced_the_other()
 }
 
 /// The second shard runs its part late, and gains a slot afterwards. Its answer is slower than the news of that.
-#[test]
-fn a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
+/// The news names the time of the `previous` change too.
+fn replies_to_a_late_flush(previous: Time) -> Vec<String> {
     let (mut rig, client) = flushing();
     let succeed = |rig: &mut Rig, replica, seq, time| {
         let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(5)]);
@@ -207,11 +207,23 @@ fn a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
     assert_eq!(rig.requests(), [(NEAR[1], "run")]);
     let owned = cluster::SlotSet::from(8191..16384);
     let as_of = Time::from_nanos(30);
-    let last_change = Some(wire::SlotChange { at: as_of, previous: Time::ZERO });
+    let last_change = Some(wire::SlotChange { at: as_of, previous });
     let holdings = wire::Holdings { as_of, owned, last_change, ..Default::default() };
     rig.respond(NEAR[1], Response::Holdings(holdings));
     succeed(&mut rig, NEAR[1], 2, 20);
     let replies = rig.wait(client, 350);
     assert_eq!(replies.len(), 1);
-    assert_eq!(replies, ["+OK"], "every slot was flushed");
+    replies
+}
+
+#[test]
+fn a_late_flush_succeeds_though_its_shard_then_gains_a_slot() {
+    assert_eq!(replies_to_a_late_flush(Time::ZERO), ["+OK"], "every slot was flushed");
+}
+
+#[test]
+#[should_panic(expected = "both gains came after the flush")]
+fn known_bug_a_late_flush_gets_unknown_if_its_shard_then_gains_slots_twice() {
+    let replies = replies_to_a_late_flush(Time::from_nanos(25));
+    assert_ne!(replies, ["-UNKNOWN"], "both gains came after the flush");
 }

@@ -121,6 +121,37 @@ fn a_full_spool_costs_one_gap_and_says_so() {
     assert_eq!(gaps_after_an_outage(60, 300 << 10), 1);
 }
 
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn known_bug_a_store_that_stays_away_for_longer_than_the_spool_lasts_leaves_a_gap() {
+    assert_eq!(gaps_after_an_outage(60, 300 << 10), 0, "the archive has a gap");
+}
+
+#[test]
+#[should_panic(expected = "it has the whole hash")]
+fn known_bug_an_increment_holds_a_changed_collection_whole() {
+    let [beside, within] = ["other", "large"].map(|key| {
+        let (mut script, mut dice) = (start(|_| {}), Dice::new(1));
+        let fields = (0..1000).map(|field| format!(" {field} {:016x}", dice.bits()));
+        let mut change = |command: String| {
+            let client = script.connect_raw(3);
+            assert!(script.call(client, &command).parse::<u32>().is_ok());
+            script.wait(7000);
+        };
+        change(format!("HSET large{}", String::from_iter(fields)));
+        change("HSET other old 1".into());
+        let before = applied(&script);
+        let client = script.connect_raw(3);
+        assert_eq!(script.call(client, &format!("HSET {key} new 1")), "1");
+        script.wait(5000);
+        let catalog = script.archive().catalog();
+        let later = catalog.snapshots(cluster::ShardId(0)).filter(|it| it.time() > before);
+        later.filter(|it| !it.is_full()).map(|it| it.bytes).max().unwrap()
+    });
+    assert!(beside < 10_000, "{beside}");
+    assert!(within < 10_000, "it has the whole hash: {within} bytes");
+}
+
 fn applied(script: &Script) -> order::Time {
     script.replicas().map(|it| it.1.snapshot().tables.stamp).max().unwrap()
 }

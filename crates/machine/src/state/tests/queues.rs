@@ -39,3 +39,17 @@ fn leases_and_groups_are_counted_among_many_small_lists() {
         (Some(&b"g"[..]), Some(5000))
     );
 }
+
+#[test]
+#[should_panic(expected = "the queue is not shown")]
+fn known_bug_after_a_restart_a_queue_is_shown_only_once_a_write_names_it() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b");
+    assert_eq!(rig.state.queues(rig.time).len(), 1);
+    rig.state = State::new(0..16384, rig.state.keyspace, rig.state.tables);
+    rig.wait(1, 10 * SECOND);
+    let shown = rig.state.queues(rig.time).len();
+    assert_eq!(rig.run("rpush q c"), Reply::Integer(3));
+    assert_eq!(rig.state.queues(rig.time).len(), 1);
+    assert_eq!(shown, 1, "the queue is not shown");
+}

@@ -314,7 +314,7 @@ fn a_settled_job_is_not_listed_again_after_many_later_settlements() {
 }
 
 /// Leaves more marks of put-backs and of repeated pops than are remembered, for removals at this time.
-fn mark_more_than_are_remembered(rig: &mut Rig, time: Time) {
+pub(super) fn mark_more_than_are_remembered(rig: &mut Rig, time: Time) {
     for id in 0..=rig.state.limits().settled_removals() as u64 {
         rig.state.mark(Mark::of_put_back(wire::RecordName { id, time, index: 0 }, 0));
         rig.state.mark(Mark::of_repeated_pop(&[id.to_le_bytes(); 2].concat(), time, 0));
