@@ -69,6 +69,9 @@ const (
 	heardAnyway = `sub.start 1 0..10 PSUBSCRIBE * => [psubscribe * 1]
 		pub 2 5000..5200 PUBLISH ch a => 1
 		sub.message 1 10..5200 (message) => [pmessage * ch a]`
+	droppedAsItLeft = `sub.start 1 0..10 PSUBSCRIBE * => [psubscribe * 1]
+		sub.dropped 1 4500..4600 (message) => nil
+		pub 2 5000..5200 PUBLISH ch a => 1`
 )
 
 var featureCases = []testCase{
@@ -120,4 +123,5 @@ var featureCases = []testCase{
 	{check: "field-ended", record: oneField, sound: "f => nil", planted: "f => a"},
 	{check: "once-aside", record: "aside.once-aside 1 3000..3100 WB.ONCE id SET k 1 => OK", sound: "OK", planted: "-TRYAGAIN", fault: out},
 	{check: "goes-on", record: heardAnyway, sound: "10..5200", planted: "10..17000", profile: "unheard", fault: longOut},
+	{check: "goes-on", record: droppedAsItLeft, sound: "1 0..10", planted: "1 4100..4110", profile: "unheard", fault: longOut},
 }
