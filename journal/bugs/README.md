@@ -97,8 +97,11 @@ Each file says what is fixed, and what is not.
 - [A backup that lacked slots exited with 0](partial-backup-exited-with-0.md)
 - [A ban missed running transfers and subcommands](bans-missed-transfers-and-subcommands.md)
 - [A bulk write froze a node with thousands of `BCAST` caches](broadcast-froze-a-node.md)
+- [A clock's jump ended the hold of commands that were still unparsed](jump-ended-the-hold-of-unparsed-commands.md)
 - [A cluster client got each notification from every master](each-master-sent-every-notification.md)
 - [A cluster client missed a notification, or got it twice, when its slot moved](notification-missed-behind-a-move.md)
+- [A cluster client misses or repeats a notification as a master fails or returns](notifications-as-a-master-fails.md)
+- [A cluster's first `apply` undid an edit that was made on most hosts](first-apply-undid-an-edit-on-most-hosts.md)
 - [A copy that was revised twice undid another admin's edit](revised-copy-undid-an-edit.md)
 - [A cut-off region refused stale reads of held keys](stale-reads-of-held-keys-were-refused.md)
 - [A discarded transaction's tracked keys stayed in memory](discarded-tracked-keys-stayed.md)
@@ -113,15 +116,21 @@ Each file says what is fixed, and what is not.
 - [A full shard buried every leased job](full-shard-buried-leased-jobs.md)
 - [A full shard called an applied push not applied](full-shard-denied-an-applied-push.md)
 - [A full store was never pruned](full-store-was-never-pruned.md)
+- [A graceful restart lost jobs after another program's clean-up](clean-up-used-up-the-grace-period.md)
+- [A graceful restart runs finished Asynq tasks twice](stop-cuts-off-a-moved-job.md)
 - [A graceful stop lost the jobs of workers that had just died](stop-lost-jobs-of-dead-workers.md)
 - [A half-closed client lost the commands behind a pop that need not block](half-close-dropped-a-ready-pop.md)
 - [A hand-over and a notice used up a request's time](hand-over-and-notice-used-up-a-requests-time.md)
 - [A hand-written cluster file founded a cluster without the fixes of level 3](a-hand-written-file-founded-at-level-2.md)
 - [A heal overfilled narrow links, and its test passed by luck](heal-overfilled-narrow-links.md)
+- [A held `SCRIPT LOAD` skipped a shard that was added meanwhile](held-script-load-skipped-an-added-shard.md)
 - [A holder that was started empty brought an abandoned file back](emptied-holder-passed-on-an-abandoned-file.md)
+- [A job that was put back, or popped again, was listed after 65,536 later ones](put-back-job-was-listed-again.md)
 - [A joined spare had no HTTP password](joined-spare-had-no-http-password.md)
 - [A large retry, or one across slots, got `OOM` though it had been applied](large-retry-got-oom.md)
 - [A late spare's file removed the only shard that served](late-spare-removed-a-serving-shard.md)
+- [A long script that waited too long was told that its shard had no majority](long-script-was-told-of-no-majority.md)
+- [A machine that returned voided the appointments that were made on 0.2.0](returning-machine-voided-later-appointments.md)
 - [A mirror from a lagging Redis replica exited with 0](mirror-from-a-lagging-replica.md)
 - [A mirror gave the wrong verdict](a-mirror-gave-the-wrong-verdict.md)
 - [A mirror kept the old code of a library](mirror-kept-old-code-of-a-library.md)
@@ -131,12 +140,19 @@ Each file says what is fixed, and what is not.
 - [A new `endpoint` discarded the spool](new-endpoint-discarded-the-spool.md)
 - [A node that had just started planned for the shards of the founding](a-restarted-node-planned-for-the-founding-shards.md)
 - [A node that was about to exit took a new connection](exiting-node-took-a-connection.md)
+- [A node that was formed by mistake amid an upgrade panicked at every start](form-amid-an-upgrade-panicked.md)
 - [A node whose disk hung kept a removed user](hung-disk-kept-a-removed-user.md)
 - [A node with an empty disk refused the applied file for ever](empty-disk-refused-the-file.md)
+- [A paused node doubled a held push](paused-node-doubled-a-held-push.md)
 - [A paused node replayed an import after the switch-over](a-paused-node-replayed-an-import.md)
+- [A pipeline went on behind a `WB.ONCE` that got `OOM`](pipeline-passed-a-retrys-oom.md)
 - [A pipeline went on behind a refused write](a-pipeline-went-on-behind-a-refused-write.md)
 - [A pipelined `DBSIZE` starved transactions across shards](pipelined-dbsize-starved-transactions.md)
+- [A producer's next job was taken for a copy](next-job-was-taken-for-a-copy.md)
+- [A push ahead of a parked pop ran twice](push-ahead-of-a-parked-pop-ran-twice.md)
+- [A push was dropped after its early `UNKNOWN`](early-unknown-dropped-a-push.md)
 - [A put-back that had failed once failed for ever](put-back-repeated-an-error.md)
+- [A re-sent pipeline lost its later pushes](resent-pipeline-lost-its-tail.md)
 - [A refused `FUNCTION LOAD` took effect, and a confirmed `FUNCTION FLUSH` did not](crossing-changes-of-libraries.md)
 - [A rehearsed restore took over the cluster's archive](rehearsal-took-over-the-archive.md)
 - [A rehearsed restore wrote to the real cluster's archive](rehearsal-wrote-to-the-real-archive.md)
@@ -145,21 +161,29 @@ Each file says what is fixed, and what is not.
 - [A removed user logged in at a node with an empty disk](removed-user-returned-with-an-empty-disk.md)
 - [A restart archived its log again as one long segment](replay-archived-one-long-segment.md)
 - [A restarted node of a grown cluster let a re-send through](widening-dropped-the-screen.md)
+- [A restarted node's list of masters left out the added shards](list-of-masters-lacked-unheard-shards.md)
 - [A restore after the loss of all disks undid every `apply`](backups-lacked-the-applied-file.md)
 - [A restore amid an upgrade never formed](restore-amid-an-upgrade-never-formed.md)
 - [A restore or an export took another cluster's archive](restore-took-another-clusters-archive.md)
+- [A restore that had been undone gave one host's file to the running cluster](undone-restore-spread-a-hosts-file.md)
+- [A restore that had run and was undone lost the jobs that a node had saved](undone-restore-lost-saved-jobs.md)
 - [A restore took a free spare back to its first cluster file](restore-took-a-spare-back-to-its-first-file.md)
+- [A restore with a new store brought back removed users](restore-with-a-new-store-brought-back-users.md)
 - [A restored cluster never served if a drained node had kept its folder](restored-cluster-did-not-hear-a-drained-node.md)
 - [A restored shard could be removed with its keys](restored-shard-could-be-removed.md)
 - [A restored shard lacked a write across shards](restored-shard-lost-a-write-across-shards.md)
 - [A retry ran after its shard had forgotten the first try](retry-outlived-its-first-try.md)
+- [A returned job had no TTL after many other removals](returned-job-lost-its-ttl.md)
 - [A returned job outlived its key](returned-job-outlived-its-key.md)
 - [A returned job undid a `PERSIST`, and confirmed pushes vanished](returned-job-undid-persist.md)
+- [A returning replica put delivered jobs in doubt](returning-replica-made-pops-late.md)
 - [A second failure in a replacement stopped the shard](second-failure-in-a-replacement.md)
 - [A second of ordinary commands stopped a shard for ten](flood-of-costly-writes-stops-a-shard.md)
 - [A settled job was listed again](settled-job-was-listed-again.md)
+- [A shard that was down held up a healthy shard's queue](down-shard-held-up-a-healthy-queue.md)
 - [A shard that was restored into fewer regions could never be upgraded](restored-shard-never-rises.md)
 - [A small request built gigabytes on every replica](small-request-builds-gigabytes.md)
+- [A spare had three more ways to bring back what a restore had left behind](spares-still-brought-back-old-news.md)
 - [A spare kept its region from being dropped](spare-kept-a-region-from-going.md)
 - [A spare's old news unseated a restored cluster](old-spare-unseated-a-restored-cluster.md)
 - [A stop of all nodes never ended](stop-of-all-nodes-never-ended.md)
@@ -182,6 +206,7 @@ Each file says what is fixed, and what is not.
 - [An added shard never opened](added-shard-never-opened.md)
 - [An applied hold or size limit held only in part](applied-settings-missed-connections.md)
 - [An early `UNKNOWN` lost a worker's retry](early-unknown-lost-a-retry.md)
+- [An emptied node that had restarted archived to a bare mount point](restarted-newcomer-archived-to-a-mount-point.md)
 - [An emptied node whose own file had no users served everyone](emptied-node-without-users-served-everyone.md)
 - [An equal job hid a lost one](equal-job-hid-a-lost-one.md)
 - [An excuse beside a shard that had missed a move gave a slot two owners](excuse-beside-a-shard-that-missed-a-move.md)
@@ -191,6 +216,7 @@ Each file says what is fixed, and what is not.
 - [Atomic writes of cache keys were slow, or refused](atomic-cache-writes-were-slow-or-refused.md)
 - [Client caches missed writes across shards](caches-missed-writes-across-shards.md)
 - [Cluster clients never again heard the notifications of a master that had restarted](cluster-subscribers-lost-a-restarted-master.md)
+- [Cluster subscribers silently missed the notifications of added shards](subscribers-missed-an-added-master.md)
 - [Collections passed through shared holds](collections-passed-through-shared-holds.md)
 - [Commands behind an interrupted blocking pop were refused for a false reason](writes-behind-an-ended-wait-were-refused.md)
 - [Copies of keys lost their attributes](copies-of-keys-lost-their-attributes.md)
@@ -201,12 +227,16 @@ Each file says what is fixed, and what is not.
 - [Five fixes of release 0.2.0 had no test](five-fixes-had-no-test.md)
 - [Five small faults of the operator's tools](leftovers-and-silences-of-subcommands.md)
 - [Flushes in one request took gigabytes](flushes-in-one-request-take-gigabytes.md)
+- [Flushes that overlapped got `UNKNOWN` during a move](overlapping-flushes-got-unknown.md)
 - [HAProxy without its drop-in hides a dead worker for 15 minutes](proxy-hides-a-dead-worker.md)
 - [Held writes outgrew their node, and froze others at the heal](held-writes-outgrew-their-node.md)
 - [Held writes were refused because they might be repeats](held-repeats-were-refused.md)
 - [Jobs that a script returned as JSON missed the ledger](encoded-jobs-missed-the-ledger.md)
+- [Jobs that a stopping node had saved were lost if it was replaced, and doubled by a restore](saved-jobs-missed-a-replacement-and-a-restore.md)
 - [Jobs went back in the wrong order, or at the wrong end](requeue-reordered-jobs.md)
 - [Large requests across shards were refused](large-requests-across-shards-were-refused.md)
+- [Lettuce kept a marker among its masters for good](lettuce-kept-the-marker.md)
+- [Lettuce lost a master's notifications when restarts followed each other closely](lettuce-went-deaf-after-close-restarts.md)
 - [Lettuce's cache kept what it read in a cut](stale-reads-stayed-cached.md)
 - [Lettuce's cache stayed stale when it was told to forget everything](lettuce-could-not-forget-everything.md)
 - [Long reads were refused on an idle node](long-reads-are-refused.md)
@@ -217,6 +247,8 @@ Each file says what is fixed, and what is not.
 - [On an overloaded machine the demo reported jobs as booked twice](the-demo-reported-double-bookings.md)
 - [One `XADD IDMP` let a held transaction push twice](idmp-hid-a-transactions-push.md)
 - [One date gave different states as the archive grew](one-date-gave-two-states.md)
+- [One key's `expired` event can come before its `set`](one-keys-events-swap.md)
+- [One large pop makes a stopping node refuse pops for a minute](large-pop-prolongs-a-stop.md)
 - [One library of functions made a whole export unloadable](library-makes-an-export-unloadable.md)
 - [One machine's wrong clock ended leases, locks and lives early](one-wrong-clock-ended-leases-and-lives.md)
 - [One publisher's messages came out of order](messages-swapped-around-a-paused-shard.md)
@@ -233,6 +265,7 @@ Each file says what is fixed, and what is not.
 - [Rivals depended on shard 0](rivals-depended-on-shard-0.md)
 - [Shards ran different functions, or old ones](shards-run-different-functions.md)
 - [Short lives across shards stopped `SCAN`](short-lives-across-shards-stopped-scan.md)
+- [Streamed quorum reads of two shards are slow](streamed-quorum-reads-are-slow.md)
 - [Streamed reads fell behind beside a slow witness](streamed-reads-fell-behind-a-slow-witness.md)
 - [The HTTP port decided which nodes were restored, and backups missed the applied file](http-port-decided-who-is-restored.md)
 - [The HTTP port showed and decided too much](http-port-showed-and-decided-too-much.md)
@@ -245,6 +278,7 @@ Each file says what is fixed, and what is not.
 - [The dead nodes of a small region were not replaced](small-region-stayed-unreplaced.md)
 - [The job of a retried pop went back twice](retried-pop-went-back-twice.md)
 - [The listed lives of hash fields filled every replica's memory](field-lives-fill-memory.md)
+- [The manual had operators drop RQ's jobs from the ledger](manual-dropped-rq-jobs.md)
 - [The retry of a `WB.ONCE FCALL` was called another command](fcall-retry-was-another-command.md)
 - [The simulator's judge excused more than the promises do](judges-excused-too-much.md)
 - [The sweep fell behind, filling a shard and delaying invalidations](sweep-falls-behind.md)
@@ -254,6 +288,7 @@ Each file says what is fixed, and what is not.
 - [Two kinds of exported library failed in Redis or Valkey](exported-libraries-that-failed.md)
 - [Two old disks undid confirmed writes](two-old-disks-undo-writes.md)
 - [Two shards announced the end of one life](two-shards-announced-one-end.md)
+- [Under `ulimit -d`, the first script ended every replica of its shard](first-script-ended-nodes-under-a-data-limit.md)
 - [Undoing a whole restore shard by shard left slots with no owner](undo-by-shard-lost-slots.md)
 - [Writes across shards overfilled a shard](writes-across-shards-overfilled-a-shard.md)
 - [Writes at held keys are late under faults](writes-at-held-keys-are-late-under-faults.md)
@@ -279,6 +314,8 @@ Each file says what is fixed, and what is not.
 - [`restore-keys` gave up at one refused read](restore-keys-gave-up-at-a-refused-read.md)
 - [`restore` passed over a spare that had held a seat](restore-passed-over-former-spares.md)
 - [`status --can-stop` took a holder for a spare](can-stop-took-a-holder-for-a-spare.md)
+- [`waybill local resize` left out a spare that had joined by token](local-resize-left-out-a-joined-spare.md)
+- [`waybill lost` could not tell of a job that its node's alarm had named](full-history-hid-an-alarms-loss.md)
 - [`waybill lost` left out a region whose lane was closed](closed-lane-hid-lost-jobs.md)
 - [`waybill lost` misjudged where a push could be waiting](lost-asked-the-wrong-nodes.md)
 - [`waybill lost` named jobs that had run](lost-named-jobs-that-had-run.md)

@@ -60,7 +60,7 @@ pub struct Config {
     pub edition: Option<String>,
     /// The level of the release that the file is written for. An earlier one skips some settings that it lacks.
     pub level: Option<u32>,
-    /// Shards that are added begin at this level. It does not affect those that exist. Release 0.2 refuses it.
+    /// Shards that are added begin at this level. It does not affect those that exist. Release 0.2.0 refuses it.
     pub least_level: Option<u32>,
     /// The settings that this release has skipped for that reason.
     #[serde(skip)]

@@ -60,7 +60,7 @@ pub struct Edition {
     /// This copy has come from a machine with no seat, directly or not. So it may be one that a restore has left behind.
     #[prost(bool, tag = "5")]
     pub is_from_spare: bool,
-    /// Every revision from this one on has had the same `backup.to`. Release 0.2 leaves it out.
+    /// Every revision from this one on has had the same `backup.to`. Release 0.2.0 leaves it out.
     #[prost(uint32, optional, tag = "6")]
     pub store_since: Option<u32>,
 }

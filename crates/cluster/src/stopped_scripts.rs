@@ -57,7 +57,7 @@ impl Config {
     pub fn name_of_call(&self, shard: ShardId, ScriptCall { number, nanos }: ScriptCall) -> String {
         let check =
             crc32fast::hash(format!("{} {shard} {number} {nanos}", self.cluster).as_bytes());
-        // Release 0.2 would not heed the stop of an envelope, so it must not be able to read its name.
+        // Release 0.2.0 would not heed the stop of an envelope, so it must not be able to read its name.
         let first = if number == nanos { "envelope".into() } else { number.to_string() };
         format!("{first}-{nanos}-{check:08x}")
     }

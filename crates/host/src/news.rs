@@ -57,7 +57,7 @@ pub struct Note {
     summary: Summary,
     #[prost(message, optional, tag = "3")]
     news: Option<News>,
-    /// It comes with `news`, except from release 0.2.
+    /// It comes with `news`, except from release 0.2.0.
     #[prost(message, optional, tag = "4")]
     sender: Option<Sender>,
 }
@@ -72,7 +72,7 @@ struct Sender {
 }
 
 impl Note {
-    /// Says that it has come from the machine of this name, which is taken for a spare. A note of release 0.2 does not
+    /// Says that it has come from the machine of this name, which is taken for a spare. A note of release 0.2.0 does not
     /// say so itself, and would count as a holder's.
     pub fn attribute_to_spare(&mut self, name: &str) {
         if let (Some(news), None) = (&self.news, &self.sender) {
@@ -185,7 +185,7 @@ impl Spreader {
                 self.drop_abandoned_file(&mut news, note.summary);
                 self.merge(now, &news);
             }
-            // Release 0.2 cannot say which restore an appointment follows.
+            // Release 0.2.0 cannot say which restore an appointment follows.
             (Some(news), None) => _ = self.publish(now, &news),
             (None, _) => {}
         }

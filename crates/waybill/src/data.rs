@@ -349,7 +349,7 @@ fn print_restored(restored: &backup::Restored, config: &Config) {
     }
     if restored.excludes_older_release {
         println!(
-            "Restore all its nodes with this program. Release 0.2 may give them other keys, so they \
+            "Restore all its nodes with this program. Release 0.2.0 may give them other keys, so they \
              would not join this one."
         );
     }

@@ -363,7 +363,7 @@ impl Job {
         let (mut departures, mut waiting) = (self.departures.clone(), self.waiting.iter());
         self.takes.sort_by_key(|it| it.trail.place());
         let places = Vec::from_iter(self.takes.iter().map(|it| it.trail.place()));
-        // Release 0.2 tells no departure's id.
+        // Release 0.2.0 tells no departure's id.
         let is_take = |&(time, index, id): &Place| match id {
             0 => places.binary_search_by_key(&(time, index), |it| (it.0, it.1)).is_ok(),
             _ => places.binary_search(&(time, index, id)).is_ok(),

@@ -152,7 +152,7 @@ pub struct Found {
     /// The streams that are gone, or have changed and have dropped entries, of which there is no record.
     #[prost(bytes = "bytes", repeated, tag = "18")]
     pub(super) trimmed_streams: Vec<Bytes>,
-    /// `settled` again, in the form that release 0.2 lacks.
+    /// `settled` again, in the form that release 0.2.0 lacks.
     #[prost(message, repeated, tag = "19")]
     pub(super) notes: Vec<Note>,
     #[prost(message, repeated, tag = "20")]
@@ -366,7 +366,7 @@ impl Removal {
         Some(origin.put_back(self.key.clone(), item, self.is_from_left()))
     }
 
-    /// In a record of release 0.2, only the command tells.
+    /// In a record of release 0.2.0, only the command tells.
     pub fn is_from_left(&self) -> bool {
         Origin::from_code(self.origin) != Origin::ListTail && !self.command.contains("rpop")
     }

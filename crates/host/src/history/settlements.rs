@@ -37,7 +37,7 @@ impl Settlements {
             }
         }
         for (shared, ids) in equals {
-            // Release 0.2 does not tell its notes apart, so there may be one for each.
+            // Release 0.2.0 does not tell its notes apart, so there may be one for each.
             let notes = Some(self.0[&shared].len()).filter(|&it| it > 0);
             settled.extend(ids.into_iter().take(notes.unwrap_or(usize::MAX)));
         }

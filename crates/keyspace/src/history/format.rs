@@ -22,7 +22,7 @@ const ITEM: u8 = 3;
 const UNLISTED: u8 = 4;
 const FLUSHED: u8 = 5;
 const SETTLED: u8 = 6;
-/// This id stands for [`Event::StreamGone`]. Release 0.2 passes over it, and would stop reading at a new tag.
+/// This id stands for [`Event::StreamGone`]. Release 0.2.0 passes over it, and would stop reading at a new tag.
 const STREAM_GONE: u64 = 0;
 
 pub(super) fn put_envelope(time: Time, unix_ms: u64, out: &mut Vec<u8>) {

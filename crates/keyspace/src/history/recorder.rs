@@ -146,7 +146,7 @@ impl Recorder {
 
     /// Call this before the items of these ranks are removed.
     pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, level: Level) {
-        // The order of records gives them their ids, which must be the same on a replica of release 0.2.
+        // The order of records gives them their ids, which must be the same on a replica of release 0.2.0.
         let is_tail =
             entry.list().is_ok_and(|it| Origin::of_ranks(&ranks, it.len()) == Origin::ListTail)
                 && level >= Level::THIRD;
@@ -191,7 +191,7 @@ impl Recorder {
         let Some(it) = &self.0 else { return };
         if it.next_index == mark.index + 1 && it.ends_with_note {
             self.roll_back(mark);
-            // Release 0.2 keeps both notes, and all replicas must give the later records the same ids.
+            // Release 0.2.0 keeps both notes, and all replicas must give the later records the same ids.
             self.0.iter_mut().for_each(|it| it.next_index += 1);
         }
         self.note_settled(key, id);
@@ -234,7 +234,7 @@ impl Recording {
     fn add_if_stream(&mut self, database: Database, entry: &Entry) {
         if entry.kind() == Kind::Stream {
             self.in_database(database, |it| it.add(entry.label().key, Event::StreamGone));
-            // Release 0.2 makes no such record, and all replicas must give the later ones the same ids.
+            // Release 0.2.0 makes no such record, and all replicas must give the later ones the same ids.
             (self.next_index, self.last_key_place) = (self.next_index - 1, None);
         }
     }

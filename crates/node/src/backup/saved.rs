@@ -85,12 +85,12 @@ impl Saved {
         }
     }
 
-    /// Whether every node, with this release or with 0.2, reads these same keys for this time and these tables.
+    /// Whether every node, with this release or with 0.2.0, reads these same keys for this time and these tables.
     pub fn is_unambiguous(&self, shard: &Snapshot) -> bool {
         match &self.shards {
             // The files of several runs of `recover` can be mixed in many ways.
             Shards::InFolder(_, headers) => headers.values().all(|it| it.time == self.time),
-            // Release 0.2 settles lives by envelopes from after the date.
+            // Release 0.2.0 settles lives by envelopes from after the date.
             Shards::Archived(_) => {
                 let Snapshot { keyspace, tables, .. } = shard.clone();
                 !State::new(tables.moves.owned().clone(), keyspace, tables).has_lives()

@@ -34,7 +34,7 @@ struct Setting {
 }
 
 impl Setting {
-    /// Release 0.2 and `recover` write none.
+    /// Release 0.2.0 and `recover` write none.
     fn read(backup: &Path) -> Option<Setting> {
         read(&mut fs::File::open(backup.join(NAME)).ok()?).ok()
     }

@@ -15,7 +15,7 @@ use crate::transfer::message::{read, write};
 
 /// Its name in the data folder.
 const SAVED: &str = "news";
-/// A copy of [`News::restored_seats`], which release 0.2 leaves out whenever it saves the news.
+/// A copy of [`News::restored_seats`], which release 0.2.0 leaves out whenever it saves the news.
 const RESTORED_SEATS: &str = "restored-seats";
 const JOINED: &str = "joined";
 

@@ -15,7 +15,7 @@ pub const TOLERANCE: Duration = Duration::from_millis(25);
 /// Beyond so many arrivals, a lane merges those that lose no more than [`EXCESS_MAX`] microseconds.
 const LANE_ARRIVALS: usize = 16;
 const EXCESS_MAX: u64 = 2000;
-/// For all lanes together. Release 0.2 ignores a word with more.
+/// For all lanes together. Release 0.2.0 ignores a word with more.
 const ARRIVALS_MAX: usize = LANE_ARRIVALS * order::MAX_REPLICAS;
 
 /// A disk of level 1 may have another message in its place, with the tags 1 and 2.
