@@ -280,3 +280,16 @@ fn known_bug_a_large_write_that_is_held_through_the_first_move_gets_crossslot() 
     assert_eq!([small, later], ["OK"; 2]);
     assert!(!held.starts_with("CROSSSLOT"), "it was planned for one shard");
 }
+
+/// Spring clears a cache with one `DEL`. These keys are not in `cache.keys`.
+#[test]
+#[should_panic(expected = "the cache is not cleared")]
+fn known_bug_a_deletion_of_over_25_000_keys_across_shards_is_refused() {
+    let mut script = Script::new(Plan::new(2, 1));
+    let [fewer, more] = [24_000, 26_000].map(|count| {
+        let keys = String::from_iter((0..count).map(|it| format!(" loads::{it}")));
+        script.call_at(0, &format!("DEL{keys}"))
+    });
+    assert_eq!(fewer, "0");
+    assert!(!more.starts_with("CROSSSLOT"), "the cache is not cleared");
+}

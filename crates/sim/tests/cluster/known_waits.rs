@@ -165,3 +165,26 @@ fn known_bug_a_crash_holds_up_the_other_regions_if_no_watcher_outlives_it() {
     let unwatched = slowest_write(Features::default(), Crash::Kill);
     assert!(unwatched < bound, "the others wait for its lane: {unwatched:?}, against {watched:?}");
 }
+
+/// Other consumers poll the second stream, and nothing writes to the first.
+#[test]
+#[should_panic(expected = "it waits for another key's writes")]
+fn known_bug_a_read_of_a_stream_is_slow_while_a_consumer_of_several_waits_on_it() {
+    let [one, several] = ["{s}a >", "{s}a {s}b > >"].map(|streams| {
+        let mut script = with_local_reads();
+        let reader = script.connect_raw(3);
+        for key in ["{s}a", "{s}b"] {
+            assert_eq!(script.call(reader, &format!("XGROUP CREATE {key} g 0 MKSTREAM")), "OK");
+        }
+        raw(&mut script, 1, format!("XREADGROUP GROUP g c BLOCK 0 STREAMS {streams}"));
+        for turn in 0..400 {
+            raw(&mut script, turn % 4, "XREADGROUP GROUP g d STREAMS {s}b >".into());
+            script.wait(2);
+        }
+        let (length, took) = time(&mut script, reader, &["XLEN {s}a"]);
+        assert_eq!(length, "0");
+        took
+    });
+    assert!(one < millis(10), "{one:?}");
+    assert!(several < millis(10), "it waits for another key's writes: {several:?}");
+}

@@ -375,6 +375,26 @@ fn known_bug_the_job_of_a_repeated_pop_that_was_put_back_is_listed_after_many_la
 }
 
 #[test]
+#[should_panic(expected = "it is listed again")]
+fn known_bug_a_job_that_was_put_back_is_listed_once_its_shard_keeps_too_many_marks() {
+    let [fewer, more] = [2, 10].map(|pools| {
+        let rig = &mut Rig::new();
+        rig.send(1, &["rpush other job", "lpop other"].map(command));
+        let time = rig.state.tables.stamp;
+        for id in 0..pools * rig.state.limits().settled_removals() as u64 {
+            rig.state.mark(Mark::of_put_back(wire::RecordName { id, time, index: 0 }, 0));
+        }
+        let ((put_back, _), old) = (pop_once(rig), rig.last_items(1));
+        rig.send(2, &[put_back]);
+        mark_more_than_are_remembered(rig, rig.time + 9 * SECOND);
+        rig.recall(&old);
+        rig.labels("q")
+    });
+    assert_eq!(fewer, []);
+    assert_eq!(more, [], "it is listed again");
+}
+
+#[test]
 fn jobs_of_one_commit_are_requeued_in_their_old_order_whichever_is_reported_first() {
     for is_rest_recalled in [true, false] {
         let mut rig = Rig::new();
