@@ -11,8 +11,11 @@
 **A second mistake.** An independent check of this fix sent `INCR n`, `SET stock 100` and `DECRBY stock 5` twice, and found 100. The copy of a store always ran, and only the fence had stopped it.
 Now a store counts as given up too if a script, or a write to its key that counts so, follows it in its pipeline (`front/client/giving_up.rs`). Its copy then runs only if the first did not.
 
-**Cost.** Such a store's copy gets `UNKNOWN` in place of its reply.
+**A third.** The next check had workers send `RPUSH done` and `LPOP jobs` together. The pop's copy took a job, and redis-py discarded it as it raised the push's `UNKNOWN`. Twelve workers lost seven jobs in one cut.
+Now a refused copy raises a fence for takes alone, in all slots (`pipeline/fences.rs`). The test is `a_pop_behind_a_refused_copy_is_refused_in_any_slot`.
 
-**What remains.** The copy of a pop or a `ZREM` always runs, and so do those of the stores behind it, which may put its job back. Those can still undo a later write.
+**Cost.** Such a store's copy gets `UNKNOWN` in place of its reply. A copy's error waits 250 ms, like any other, and a refused take stops the later writes to its slot.
+
+**What remains.** The copy of a pop or a `ZREM` with no refused copy ahead of it runs, and so do those of the stores behind it, which may put its job back. Those can still undo a later write.
 
 **Tests.** `a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed` and the one that follows it, and `such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused`, in `crates/gateway/tests/pipelines/resends.rs`.

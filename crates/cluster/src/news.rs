@@ -63,6 +63,9 @@ pub struct Edition {
     /// Every revision from this one on has had the same `backup.to`. Release 0.2.0 leaves it out.
     #[prost(uint32, optional, tag = "6")]
     pub store_since: Option<u32>,
+    /// A restore has put one host's `[backup]` into it. It yields to the file as that was applied, if another host has it.
+    #[prost(bool, tag = "7")]
+    pub has_hosts_store: bool,
 }
 
 /// Of two editions, the one of the higher rank is in force.
@@ -72,6 +75,9 @@ pub struct EditionRank {
     revision: u32,
     #[prost(fixed64, tag = "2")]
     time: u64,
+    /// Below zero for [`Edition::has_hosts_store`].
+    #[prost(sint32, tag = "4")]
+    standing: i32,
     #[prost(fixed32, tag = "3")]
     checksum: u32,
 }
@@ -88,7 +94,8 @@ pub struct Joined {
 impl Edition {
     pub fn rank(&self) -> EditionRank {
         let checksum = crc32fast::hash(self.text.as_bytes());
-        EditionRank { revision: self.revision, time: self.time, checksum }
+        let standing = -i32::from(self.has_hosts_store);
+        EditionRank { revision: self.revision, time: self.time, standing, checksum }
     }
 }
 

@@ -289,6 +289,23 @@ fn a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed() {
     }
 }
 
+/// A library raises the copy's error, and discards the pop's job.
+#[test]
+fn a_pop_behind_a_refused_copy_is_refused_in_any_slot() {
+    for pop in ["LPOP {bar}job\r\n", "LPOP {foo}job\r\n"] {
+        let rig = &mut rig_with_hold(600);
+        give_up(rig, "INCR {bar}n\r\n");
+        let next = rig.client();
+        rig.send(next, &format!("INCR {{bar}}n\r\n{pop}"));
+        assert!(rig.wait(next, 50).is_empty());
+        answer(rig, 1, ":1\r\n");
+        assert_eq!(rig.wait(next, 400), ["-UNKNOWN", "-TRYAGAIN"]);
+        assert!(!has_sent_job(rig));
+        rig.send(next, pop);
+        assert!(rig.wait(next, 50).is_empty() && has_sent_job(rig));
+    }
+}
+
 #[test]
 fn a_pipeline_that_is_sent_again_goes_on_behind_its_answered_writes() {
     let request = "RPUSH foo a\r\nSET bar 1\r\nRPUSH foo job\r\n";
@@ -400,6 +417,7 @@ fn such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused() {
         ("DECRBY {bar}job 5\r\nSET {bar}job 100\r\n", true),
         ("ZADD bar 5 job\r\nINCR {bar}n\r\n", true),
         ("ZREM bar a\r\nZADD bar 5 a 6 job\r\nZINCRBY bar 1 b\r\n", true),
+        ("INCR {bar}n\r\nZREM bar a\r\nSET {b}job 100\r\nDECRBY {b}job 5\r\n", false),
     ] {
         let rig = &mut rig_with_hold(600);
         give_up(rig, request);

@@ -122,7 +122,12 @@ fn with_store_of(text: &str, present: &Config, found: &Edition) -> Result<Editio
     if let Some(table) = text.parse::<DocumentMut>()?.remove("backup") {
         file.insert("backup", table);
     }
-    Ok(Edition { text: file.to_string(), store_since: Some(present.revision), ..*found })
+    Ok(Edition {
+        text: file.to_string(),
+        store_since: Some(present.revision),
+        has_hosts_store: true,
+        ..*found
+    })
 }
 
 /// Watches the archive until its next segment is overdue.
@@ -189,6 +194,18 @@ fn last_applied(mut all: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_hosts_missing_store_yields_to_the_file_as_it_was_applied() {
+        let own = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = 'a'\nshards = [0]\n\
+                   client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\nhttp = '127.0.0.1:3'\n";
+        for share in 0..20 {
+            let text = format!("{own}[backup]\nto = 'file:///share{share}'\n");
+            let applied = Edition { revision: 2, time: 9, text, ..Edition::default() };
+            let edited = with_store_of(own, &Config::parse(own).unwrap(), &applied).unwrap();
+            assert!(!edited.text.contains("backup") && edited.rank() < applied.rank());
+        }
+    }
 
     #[test]
     fn a_provisional_edition_is_the_last_only_if_it_follows_the_latest_in_time() {

@@ -183,8 +183,9 @@ impl Client {
 
 /// Leaves out of a pipeline's writes in doubt the stores whose copies may simply run.
 fn unrepeatable(writes: Vec<(u64, &Command)>) -> VecDeque<(u64, &Command)> {
-    // The copy of a take always runs, so a store behind it must too.
-    let first_take = writes.iter().find(|it| it.1.plan().takes()).map_or(u64::MAX, |it| it.0);
+    // The copy of a take runs unless a refused copy is ahead of it, so a store behind it must too.
+    let first_other = writes.iter().find(|it| !it.1.plan().has_only(only_stores));
+    let first_take = first_other.filter(|it| it.1.plan().takes()).map_or(u64::MAX, |it| it.0);
     let (mut kept, mut later_keys, mut script_follows) = (VecDeque::new(), BTreeSet::new(), false);
     for (number, command) in writes.into_iter().rev() {
         let plan = command.plan();
