@@ -12,10 +12,11 @@
 Now a store counts as given up too if a script, or a write to its key that counts so, follows it in its pipeline (`front/client/giving_up.rs`). Its copy then runs only if the first did not.
 
 **A third.** The next check had workers send `RPUSH done` and `LPOP jobs` together. The pop's copy took a job, and redis-py discarded it as it raised the push's `UNKNOWN`. Twelve workers lost seven jobs in one cut.
-Now a refused copy raises a fence for takes alone, in all slots (`pipeline/fences.rs`). The test is `a_pop_behind_a_refused_copy_is_refused_in_any_slot`.
+We first had a refused copy fence the takes behind it (`3e182c9b`). One more check found three new faults in that, two of which lost jobs, and a pop ahead of the copy was still lost.
+No choice of commands to leave out suits every such pipeline. So one with a take now runs whole again, as in 0.2.0. The test is `a_pipeline_with_a_take_runs_whole_if_it_is_sent_again`.
 
-**Cost.** Such a store's copy gets `UNKNOWN` in place of its reply. A copy's error waits 250 ms, like any other, and a refused take stops the later writes to its slot.
+**Cost.** Such a store's copy gets `UNKNOWN` in place of its reply.
 
-**What remains.** The copy of a pop or a `ZREM` with no refused copy ahead of it runs, and so do those of the stores behind it, which may put its job back. Those can still undo a later write.
+**What remains.** That doubles its pushes: `known_bug_the_push_of_a_pipeline_with_a_take_runs_again`.
 
 **Tests.** `a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed` and the one that follows it, and `such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused`, in `crates/gateway/tests/pipelines/resends.rs`.

@@ -10,7 +10,7 @@
 Counting only a missing table as a rehearsal would still have failed a cluster that has no new store yet.
 
 **A mistake in it.** The next check restored a cluster in which one host's file lacked `[backup]`. The two editions had one revision and time, so a checksum chose, and in five runs of seven the cluster stopped archiving.
-The edited one now yields. The test is `one_hosts_missing_store_yields_to_the_file_as_it_was_applied`.
+The edited one now yields. So one host whose file still has the old store brings that back, which is open: either host may be the mistaken one. The test is `one_hosts_missing_store_yields_to_the_file_as_it_was_applied`.
 
 **Cost.** Such a restore first watches the old archive, as any other with a different store does.
 

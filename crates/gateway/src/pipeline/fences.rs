@@ -47,8 +47,6 @@ enum Stops {
     Growth,
     /// The same, for an `OOM` behind another. A retry is not sent to its shard just to get one more.
     GrowthAndRetries,
-    /// The refused copy of a write that has run leaves no hole. But a library raises its error, and discards the later replies.
-    Takes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,9 +129,7 @@ impl Fences {
             Some(Failure::BehindStrictWrite)
         } else if self.is_empty() {
             None
-        } else if self.covers(Stops::All, change.slot, number)
-            || change.takes() && self.is_behind(Stops::Takes, None, number)
-        {
+        } else if self.covers(Stops::All, change.slot, number) {
             Some(Failure::BehindFailedWrite)
         } else if !change.growth.needs_room() {
             None
@@ -185,9 +181,10 @@ impl Fences {
     ) {
         if is_strict {
             self.end_strict_pipeline(number);
+        } else if failure == Failure::Copy {
+            return;
         }
         let stops = match failure.is_lack_of_room().then(|| self.oom_ahead(change.slot, number)) {
-            None if failure == Failure::Copy && !is_strict => Stops::Takes,
             None => Stops::All,
             Some(None) => Stops::Growth,
             Some(Some(_)) if change.growth == Growth::Unsure => Stops::GrowthAndRetries,
@@ -203,8 +200,7 @@ impl Fences {
         if self.queued.is_empty() {
             self.queued_since = now;
         }
-        let slot = change.slot.filter(|_| stops != Stops::Takes);
-        let fence = Fence { stops, slot, cause: number };
+        let fence = Fence { stops, slot: change.slot, cause: number };
         if let Some(former) = self.queued.insert(number, fence) {
             self.ends.remove(&former);
         }

@@ -289,21 +289,45 @@ fn a_copy_stops_the_writes_behind_it_only_if_the_first_has_failed() {
     }
 }
 
-/// A library raises the copy's error, and discards the pop's job.
+/// How many commands are refused when a pipeline that has been given up, and then applied, is sent again.
+fn refusals_of_copy(request: &str) -> usize {
+    let rig = &mut rig_with_hold(600);
+    let next = send_again_once_applied(rig, request);
+    rig.wait(next, 400);
+    let names = |ops: &[u8]| ops.windows(3).filter(|it| it == b"job").count();
+    let sent: usize = rig.submits.iter().map(|(_, it)| names(&it.batch.whole_ops())).sum();
+    request.lines().count() - sent
+}
+
 #[test]
-fn a_pop_behind_a_refused_copy_is_refused_in_any_slot() {
-    for pop in ["LPOP {bar}job\r\n", "LPOP {foo}job\r\n"] {
-        let rig = &mut rig_with_hold(600);
-        give_up(rig, "INCR {bar}n\r\n");
-        let next = rig.client();
-        rig.send(next, &format!("INCR {{bar}}n\r\n{pop}"));
-        assert!(rig.wait(next, 50).is_empty());
-        answer(rig, 1, ":1\r\n");
-        assert_eq!(rig.wait(next, 400), ["-UNKNOWN", "-TRYAGAIN"]);
-        assert!(!has_sent_job(rig));
-        rig.send(next, pop);
-        assert!(rig.wait(next, 50).is_empty() && has_sent_job(rig));
+fn a_pipeline_with_a_take_runs_whole_if_it_is_sent_again() {
+    assert_eq!(refusals_of_copy("INCR {bar}jobs\r\nRPUSH bar job\r\n"), 2);
+    for request in [
+        "INCR {bar}jobs\r\nLPOP {bar}job\r\n",
+        "LPOP {bar}job\r\nINCR {bar}jobs\r\n",
+        "ZREM bar job\r\nSET {bar}job 100\r\nDECRBY {bar}job 5\r\n",
+    ] {
+        assert_eq!(refusals_of_copy(request), 0, "{request}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the push runs again")]
+fn known_bug_the_push_of_a_pipeline_with_a_take_runs_again() {
+    assert!(refusals_of_copy("RPUSH bar job\r\nLPOP {bar}job\r\n") > 0, "the push runs again");
+}
+
+fn send_again_once_applied(rig: &mut Rig, request: &str) -> ClientId {
+    give_up(rig, request);
+    let count = request.lines().count();
+    let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4); count]);
+    let replies = ":1\r\n".repeat(count).into();
+    let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
+    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+    let next = rig.client();
+    rig.submits.clear();
+    rig.send(next, request);
+    next
 }
 
 #[test]
@@ -417,18 +441,9 @@ fn such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused() {
         ("DECRBY {bar}job 5\r\nSET {bar}job 100\r\n", true),
         ("ZADD bar 5 job\r\nINCR {bar}n\r\n", true),
         ("ZREM bar a\r\nZADD bar 5 a 6 job\r\nZINCRBY bar 1 b\r\n", true),
-        ("INCR {bar}n\r\nZREM bar a\r\nSET {b}job 100\r\nDECRBY {b}job 5\r\n", false),
     ] {
         let rig = &mut rig_with_hold(600);
-        give_up(rig, request);
-        let count = request.lines().count();
-        let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(4); count]);
-        let replies = ":1\r\n".repeat(count).into();
-        let outcomes = Outcomes { number: 1, first, codes, replies, ..Outcomes::default() };
-        rig.respond(NEAR[0], Response::Outcomes(outcomes));
-        let next = rig.client();
-        rig.submits.clear();
-        rig.send(next, request);
+        let next = send_again_once_applied(rig, request);
         rig.wait(next, 400);
         assert_eq!(has_sent_job(rig), is_stored_again, "{request}");
     }

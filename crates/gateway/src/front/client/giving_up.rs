@@ -54,6 +54,9 @@ impl Client {
         if command.was_held(now) {
             self.exchange.note_late_reply(now);
         }
+        if command.plan().takes() {
+            self.exchange.note_take(now);
+        }
         let is_over =
             self.pipeline.is_empty() && self.input.is_empty() && !self.exchange.was_held();
         if !is_over
@@ -71,13 +74,18 @@ impl Client {
 
     /// The client has closed its side, though some of its input may be unread. What it has waited for is never sent.
     pub fn note_hang_up(&mut self, now: Duration, retries: &mut Retries) {
+        if self.pipeline.has_take() {
+            self.exchange.note_take(now);
+        }
         // The next copy of each waits in its place.
         let waiting = self.twins.copies.iter_mut().filter(|it| it.1.orphan.is_some());
         let waiting = waiting.map(|(_, it)| Likeness { orphan: it.orphan.take(), ..*it });
         retries.note_abandoned(now, self.conduct.peer().host, waiting.collect());
         if (self.pipeline.is_held(now) || self.exchange.was_held()) && self.is_owed_reply() {
             let mut writes = self.exchange.take(|_| true);
-            for (number, command) in unrepeatable(self.pipeline.held_in_doubt().collect()) {
+            let in_doubt =
+                self.pipeline.held_in_doubt().filter(|_| !self.exchange.must_run_whole());
+            for (number, command) in unrepeatable(in_doubt.collect()) {
                 let Some(write) = Likeness::of(command) else { continue };
                 let orphan = command.awaits_outcome().then_some((self.profile.id, number));
                 self.twins.orphans.extend(orphan.and(Some(number)));
@@ -183,15 +191,12 @@ impl Client {
 
 /// Leaves out of a pipeline's writes in doubt the stores whose copies may simply run.
 fn unrepeatable(writes: Vec<(u64, &Command)>) -> VecDeque<(u64, &Command)> {
-    // The copy of a take runs unless a refused copy is ahead of it, so a store behind it must too.
-    let first_other = writes.iter().find(|it| !it.1.plan().has_only(only_stores));
-    let first_take = first_other.filter(|it| it.1.plan().takes()).map_or(u64::MAX, |it| it.0);
     let (mut kept, mut later_keys, mut script_follows) = (VecDeque::new(), BTreeSet::new(), false);
     for (number, command) in writes.into_iter().rev() {
         let plan = command.plan();
         let keys = plan.change.iter().flat_map(|it| &it.keys);
         let would_undo = script_follows || keys.clone().any(|it| later_keys.contains(it));
-        if !plan.takes() && (!plan.has_only(only_stores) || would_undo && number < first_take) {
+        if !plan.has_only(only_stores) || would_undo {
             later_keys.extend(keys.copied());
             script_follows |= plan.runs_script();
             kept.push_front((number, command));

@@ -16,11 +16,23 @@ pub struct Exchange {
     writes: VecDeque<(Duration, Likeness)>,
     /// When a command of it that had been held was last answered.
     late_reply: Option<Duration>,
+    /// When it last had a pop or a removal.
+    last_take: Option<Duration>,
 }
 
 impl Exchange {
     pub fn note_late_reply(&mut self, now: Duration) {
         self.late_reply = Some(now);
+    }
+
+    /// A pipeline with a take runs whole if it is sent again. Its library would raise the error of a refused copy, and
+    /// discard the job that came with it.
+    pub fn note_take(&mut self, now: Duration) {
+        self.last_take = Some(now);
+    }
+
+    pub fn must_run_whole(&self) -> bool {
+        self.last_take.is_some()
     }
 
     pub fn note_write(&mut self, now: Duration, write: Likeness) {
@@ -35,6 +47,7 @@ impl Exchange {
         let read_by = if is_idle { arrived } else { arrived.saturating_sub(ANSWER_WITHIN) };
         while self.writes.pop_front_if(|(answered, _)| *answered <= read_by).is_some() {}
         self.late_reply.take_if(|answered| *answered <= read_by);
+        self.last_take.take_if(|answered| *answered <= read_by);
         if self.writes.is_empty() {
             self.writes.shrink_to(16);
         }
@@ -49,8 +62,11 @@ impl Exchange {
         !self.writes.is_empty() && self.late_reply.is_some_and(|at| now < at + ANSWER_WITHIN)
     }
 
-    /// Takes out the writes that are chosen.
+    /// Takes out the chosen writes, if their copies may be refused.
     pub fn take(&mut self, is_chosen: impl Fn(Likeness) -> bool) -> Vec<Likeness> {
+        if self.must_run_whole() {
+            self.writes.clear();
+        }
         let chosen = self.writes.iter().map(|it| it.1).filter(|&it| is_chosen(it)).collect();
         self.writes.retain(|it| !is_chosen(it.1));
         chosen
