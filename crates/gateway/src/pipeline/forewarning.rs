@@ -114,14 +114,11 @@ impl Pipeline {
 
 fn early_reply(command: &Command) -> Option<Reply> {
     let plan = command.plan();
-    let is_plain = plan.is_write() && !plan.runs_script() && !plan.takes() && !plan.is_barrier();
     Some(match command.stage() {
         Stage::Replied(reply) => reply.clone(),
         Stage::Failed { failure } => failure.reply(),
         _ if let Some(Ok(Some((error, _)))) = command.shards_error().map(Reply::decode) => error,
-        _ if is_plain && plan.has_only(|spec, args| !spec.may_take(args)) => {
-            Failure::Unknown.reply()
-        }
+        _ if plan.is_write() && !plan.is_barrier() && !plan.may_take() => Failure::Unknown.reply(),
         _ => return None,
     })
 }

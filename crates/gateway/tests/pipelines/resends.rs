@@ -305,16 +305,34 @@ fn a_pipeline_with_a_take_runs_whole_if_it_is_sent_again() {
     for request in [
         "INCR {bar}jobs\r\nLPOP {bar}job\r\n",
         "LPOP {bar}job\r\nINCR {bar}jobs\r\n",
+        "SADD bar job\r\nSREM bar job\r\n",
+        "INCR {bar}jobs\r\nLTRIM {bar}job 1 -1\r\n",
         "ZREM bar job\r\nSET {bar}job 100\r\nDECRBY {bar}job 5\r\n",
     ] {
         assert_eq!(refusals_of_copy(request), 0, "{request}");
     }
+    let rig = &mut rig_with_hold(600);
+    let next = send_again_once_applied(rig, "INCR {bar}job\r\nEVAL 'return 1' 1 bar\r\n");
+    assert!(rig.wait(next, 400).is_empty() && has_sent_job(rig));
 }
 
 #[test]
 #[should_panic(expected = "the push runs again")]
 fn known_bug_the_push_of_a_pipeline_with_a_take_runs_again() {
     assert!(refusals_of_copy("RPUSH bar job\r\nLPOP {bar}job\r\n") > 0, "the push runs again");
+}
+
+/// A library raises the error, and discards the pop's job.
+#[test]
+#[should_panic(expected = "the pop runs beside an error")]
+fn known_bug_a_pipeline_with_a_take_fails_in_part_for_a_write_that_another_has_given_up() {
+    let rig = &mut rig_with_hold(600);
+    give_up(rig, "INCR {bar}n\r\n");
+    answer(rig, 1, ":1\r\n");
+    let worker = rig.client();
+    rig.send(worker, "INCR {bar}n\r\nLPOP {bar}job\r\n");
+    let replies = rig.wait(worker, 400);
+    assert!(replies != ["-UNKNOWN"] || !has_sent_job(rig), "the pop runs beside an error");
 }
 
 fn send_again_once_applied(rig: &mut Rig, request: &str) -> ClientId {
@@ -436,7 +454,6 @@ fn the_copy_of_a_write_in_doubt_runs_if_it_only_stores() {
 #[test]
 fn such_a_copy_does_not_undo_a_later_write_whose_own_copy_is_refused() {
     for (request, is_stored_again) in [
-        ("SADD bar job\r\nSREM bar job\r\n", false),
         ("SET {bar}job 100\r\nDECRBY {bar}job 5\r\n", false),
         ("DECRBY {bar}job 5\r\nSET {bar}job 100\r\n", true),
         ("ZADD bar 5 job\r\nINCR {bar}n\r\n", true),

@@ -74,7 +74,7 @@ impl Client {
 
     /// The client has closed its side, though some of its input may be unread. What it has waited for is never sent.
     pub fn note_hang_up(&mut self, now: Duration, retries: &mut Retries) {
-        if self.pipeline.has_take() {
+        if self.pipeline.takes_beside_a_write(self.exchange.write_count()) {
             self.exchange.note_take(now);
         }
         // The next copy of each waits in its place.
@@ -191,14 +191,13 @@ impl Client {
 
 /// Leaves out of a pipeline's writes in doubt the stores whose copies may simply run.
 fn unrepeatable(writes: Vec<(u64, &Command)>) -> VecDeque<(u64, &Command)> {
-    let (mut kept, mut later_keys, mut script_follows) = (VecDeque::new(), BTreeSet::new(), false);
+    let (mut kept, mut later_keys) = (VecDeque::new(), BTreeSet::new());
     for (number, command) in writes.into_iter().rev() {
         let plan = command.plan();
         let keys = plan.change.iter().flat_map(|it| &it.keys);
-        let would_undo = script_follows || keys.clone().any(|it| later_keys.contains(it));
+        let would_undo = keys.clone().any(|it| later_keys.contains(it));
         if !plan.has_only(only_stores) || would_undo {
             later_keys.extend(keys.copied());
-            script_follows |= plan.runs_script();
             kept.push_front((number, command));
         }
     }

@@ -31,6 +31,10 @@ impl Exchange {
         self.last_take = Some(now);
     }
 
+    pub fn write_count(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn must_run_whole(&self) -> bool {
         self.last_take.is_some()
     }
