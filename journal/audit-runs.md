@@ -246,3 +246,41 @@ A debug build ran `aside`, `aside-restarted` and `operator-moved`, at a load ave
 |---|---|
 | `deadline`, 159 of 112,816 | Those that were read took 2.5 to 3.3 s. Turns took up to 0.9 s |
 | `pubsub`, 4 | One node was failing most commands as the run ended, and both its subscribers heard nothing for 4 s. The recorder then stops listening, though messages may wait for 10 s. No later message had passed them |
+
+## The summary for release 0.2.0
+
+Seed 11549 ran all 66 profiles on `7b3effde`, and `heal` for its ten minutes. Seed 12653 ran them on builds from that to `8c6c3df4`, which is the code of 0.2.0. Only 38 of the 160 runs were on that code.
+They made 43.9 million requests under 1,036 faults. The load average was mostly 100 to 480, on 32 cores, so they say little about how soon answers come.
+**No job was lost, popped twice or booked twice, no acknowledged write was undone, no transaction was half applied, no key ended early, no seat had two holders, and no restore was wrong.**
+These were broken.
+
+| Promises | What was seen |
+|---|---|
+| B3, B10, P3, P9, P46 | Stale reads in a region that was frozen whole, with both its clocks. When all were, late replies in no ledger, and keys read after their end. [That cannot be fixed](bugs/21-one-machines-clock.md). |
+| P13, P66 | Holes in pipelines at held keys, which `ebe243c8` has mended. On the release's code, one hole behind an upload of 3 MB, on a starved node. |
+| P60 | As a cut healed, a subscriber got `expired` before `set` for six keys. It has been mended, and did not recur in two runs. |
+| P17, P73 | 13 and 14 breaches in one overloaded run of `operator-moved`, which are not traced. In `stalls`, messages came late from a shard with two hung disks, which the check does not count as down. |
+| P76 | After a restart of all nodes, the archive had gaps for 10 to 20 s, and for longer at the worst load. |
+| P26 | 1 to 2% of the writes to keys with dozens of rivals across shards took over 2.5 s. |
+| P44 | Jobs that had arrived in time were put in doubt, 766 of them around freezes. |
+| P11 | `waybill lost` once left out the jobs of a region while a lane there was closed. It named them through another node. |
+| P26, P33, P34, P45, P46, P75, P76 | Calls were late or failed with no fault in force, and one cluster was not whole after a minute. The load is the likely cause, but no run on a quiet machine has shown that. |
+
+## Seeds 20109 and 30109, for release 0.2.1
+
+Seed 20109 ran all profiles at `b97496cc`, on nodes so starved that three clusters' lanes kept closing. Its one new breach was of `goes-on`: a subscriber is now disconnected if it unsubscribes while a shard is down, and the recorder did not note that it had asked.
+The check now allows that for a subscription from before the outage. Most of its other breaches were not traced.
+
+An independent check ran seed 30109 at `406510f9`, with three more recorders of its own. [The audit's page](../audit/README.md#results) has the result. Of a list of 188 promises, 149 held, many judged only in part. 10 were only late, 8 were broken, and no record judged 21.
+Ten of those 21 were probed by hand, with no breach. It then ran 24 profiles again beside 0.2.0, at a load of 65 to 314.
+
+| Check | Breaches at first | Again | 0.2.0 |
+|---|---|---|---|
+| `polite-stop` | 1,262 | None | None |
+| `healed` | 15,665 | 27, in `frozen` | 189 there, and 15 in `moves` |
+| `recovers` | 2 | None | None |
+| `deadline` | 642 | Some, mostly at held keys | The same |
+
+In those pairs the new nodes took a median of 7% more CPU, and 14 to 19% more in five profiles. [A quiet machine](cost-of-level-3.md) shows less, on other loads.
+
+A pause of all nodes for a second is enough to put timely pops in doubt, also on 0.2.0. By reading, `Ages::lost` adds a gap that the monotonic age holds already. That is open, and has no test.

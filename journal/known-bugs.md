@@ -5,7 +5,7 @@ A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is n
 
 ## Default seeds after release 0.2.0
 
-The goal was 2,000 new seeds. On a busy machine 935 ran, and 26 failed. No judge reported a lost or repeated job, a wrong value or a crash.
+The goal was 2,000 new seeds. On a busy machine 935 ran, and 26 failed. Just before release 0.2.1, 612 more ran, and 6 failed. No judge reported a lost or repeated job, a wrong value or a crash.
 
 | Commit | From | Seeds | Failed |
 |---|---|---|---|
@@ -13,14 +13,18 @@ The goal was 2,000 new seeds. On a busy machine 935 ran, and 26 failed. No judge
 | `5dbdc541` | 62000000 | 445 | 15 |
 | `19bd59aa` with `fcd7bb91` | 62000445 | 226 | 4 |
 | `3f020745` with `39fb18fb`, whose seeds also draw `MSET` and `RENAME` | 62000671 | 264 | 7 |
+| `3e182c9b` | 63000000 | 612 | 6 |
 
 These are open.
 
 | Seeds | What happened | Test |
 |---|---|---|
-| 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
+| 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908; 63000128, 408, 532 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
 | 61000142; 62000196, 626, 873 | A retried `WB.ONCE` got a final error, after [a jump in the clock of a node that had yet to hear the time](bugs/new-jump-ends-a-hold.md). We first blamed the moment at which a retry's age is taken, and a cure for that changed nothing | `known_bug_a_jump_before_a_new_node…` |
 | 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
+| 63000437 | The archive offered a moment, 0.25 s before shard 3 was removed, at which no shard in it had that one's slots. `restore` makes the same check as the judge, and refuses. Not traced | None |
+| 63000100 | A `WATCH` of a contended key got `TRYAGAIN` amid polite restarts. Not traced | None |
+| 63000568 | A held `WB.ONCE` was answered 15 s after a storm had ended. Not traced | None |
 | 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
 | 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
 | 62000430 | Under `reads = "quorum"`, a streamed read was late. A new connection has 16 reads in flight, and twice as many after each round. Each round crosses regions, and this read was in the third | `known_bug_a_new_connections_pipeline…` |
@@ -34,7 +38,7 @@ These were dealt with.
 | 61000592; 62000259, 265, 387, 439 | [The judge](review-of-changed-tests.md#what-was-restored-after-release-020). On a later build, 265 has a late `FLUSHALL` at held keys |
 | 62000562, 932 | The new rule for `OOM` did not yet allow one behind a refused write across shards |
 | 62000763 | [A jump ended the hold of an unparsed command](bugs/jump-ended-the-hold-of-unparsed-commands.md) |
-| 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a delivered job as in doubt, which is open and has no test |
+| 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a delivered job as in doubt, which [is fixed](bugs/returning-replica-made-pops-late.md) |
 
 About 470 seeds with few features found two more bugs: [an exiting node took a connection](bugs/exiting-node-took-a-connection.md), and [commands behind an interrupted pop were refused](bugs/writes-behind-an-ended-wait-were-refused.md).
 
@@ -46,11 +50,12 @@ Each failed once, at a load of 100 or more on 32 cores.
 |---|---|
 | `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. [Fixed](bugs/unsubscribe-passed-a-lost-shards-messages.md) |
 | `packets::a_node_that_is_short_of_cores…` | No packet was repaired on one link in 2 s of loss. It now counts all twelve |
-| `history::lost::a_line_in_the_cluster_file…` | `waybill lost` kept exiting with 3, though the alarm had named the job. That replica copied the same part of its full history again and again. Not traced further. Six runs at once on an idle machine passed |
+| `history::lost::a_line_in_the_cluster_file…` | `waybill lost` kept exiting with 3, though the alarm had named the job. That replica copied the same part of its full history again and again. [Fixed](bugs/full-history-hid-an-alarms-loss.md) |
 | `disks::bound::writers_that_outrun…` | At a load of about 500, the disk passed its bound by 32 kB. Not traced |
 | Six others, at that load | Four got `TRYAGAIN` or `UNKNOWN` for a large write, and two waited in vain for `status` to be healthy |
 | `redis-benchmark` in `scripts/examples` | A pipelined `INCR` got `TRYAGAIN`. Not traced. It did not recur in 228 runs under load, nor in 240 of 0.2.0 |
 | `bad_input::a_transaction_cannot_keep…` | By reading, it waited for a write that had got `UNKNOWN`. It now repeats that write until the answer is sure |
+| `bad_input::a_small_request_cannot_ask…` | At a load of 330, its `MGET` across shards got `TRYAGAIN` for 90 s. It is a long request, and a try took the replicas up to 1.5 s. So the retries used up the long requests' tenth of the time, and each ran out of its own. Under load, 0.2.0 refuses about as many such tries |
 
 ## Disks from an abandoned future
 
