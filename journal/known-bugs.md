@@ -49,6 +49,7 @@ Each failed once, at a load of 100 or more on 32 cores.
 | Test | Cause |
 |---|---|
 | `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. [Fixed](bugs/unsubscribe-passed-a-lost-shards-messages.md) |
+| The same, on a quiet machine | A shard lost its majority just after a `PUBLISH` again. The subscriber got later messages from the other shard, and was then disconnected, as [the manual says](../docs/pubsub.md#what-is-promised). The judge allowed no gap even so. It now does for a disconnected subscriber, if two faults struck one shard within a second of that `PUBLISH` |
 | `packets::a_node_that_is_short_of_cores…` | No packet was repaired on one link in 2 s of loss. It now counts all twelve |
 | `history::lost::a_line_in_the_cluster_file…` | `waybill lost` kept exiting with 3, though the alarm had named the job. That replica copied the same part of its full history again and again. [Fixed](bugs/full-history-hid-an-alarms-loss.md) |
 | `disks::bound::writers_that_outrun…` | At a load of about 500, the disk passed its bound by 32 kB. Not traced |

@@ -581,6 +581,10 @@ fn a_message_that_is_missed_repeated_refused_or_out_of_order() {
     plant("<-UNKNOWN|-TRYAGAIN>", "[a b z unsubscribe]", "");
     // Wrong clocks excuse no gap.
     plant("1", "[<b|a z> unsubscribe]", "skew 0-9 east");
+    // A gap takes both a shard that is down and a disconnection.
+    plant("1", "[a z<| unsubscribe>]", "stop 4-9 east \n stop 4-9 west");
+    plant("1", "[a z]", "stop 4-9 east \n stop 4-9 <west|east>");
+    plant("1", "[a z]", "stop 4-9 east \n stop <4-9|0-1> west");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::small_keys::words_of;
 use super::stories::{Findings, Step};
 use super::{Judge, Promise};
 use crate::Kind;
-use crate::record::{UNSUBSCRIBED, Window};
+use crate::record::{Micros, SECOND, UNSUBSCRIBED, Window};
 
 impl Judge<'_> {
     /// The story's messages are published one after another, between its `SUBSCRIBE` and its `UNSUBSCRIBE`.
@@ -34,10 +34,30 @@ impl Judge<'_> {
         let first = if is_timed { 0 } else { places.first().copied().unwrap_or(usize::MAX) };
         let last =
             if is_timed && has_ended { Some(published.len()) } else { places.last().copied() };
-        let due = (0..published.len())
-            .filter(|&it| first <= it && Some(it) <= last && published[it].is_done());
-        if !due.eq(places) {
+        // Subscribers go on without a shard that is down, and are disconnected in place of getting its last messages.
+        let is_owed = |it: usize| {
+            has_ended
+                || places.contains(&it)
+                || !self.loses_two_replicas(published[it].sent, published[it].answered + SECOND)
+        };
+        let due = (0..published.len()).filter(|&it| {
+            first <= it && Some(it) <= last && published[it].is_done() && is_owed(it)
+        });
+        if !due.eq(places.iter().copied()) {
             found.test(true, Promise::Messages, format!("a subscriber got {}", end.got));
         }
+    }
+
+    /// Whether two faults struck different nodes of one shard at once, between the two times.
+    fn loses_two_replicas(&self, from: Micros, until: Micros) -> bool {
+        self.overlaps(from, until, |one| {
+            self.overlaps(from.max(one.began), until.min(one.ended), |other| {
+                let is_apart =
+                    |a: &Window, b: &Window| a.nodes.iter().any(|it| !b.nodes.contains(it));
+                is_apart(one, other)
+                    && is_apart(other, one)
+                    && one.shard.zip(other.shard).is_none_or(|(a, b)| a == b)
+            })
+        })
     }
 }

@@ -24,7 +24,7 @@ pub struct Unseen {
 impl Pipeline {
     /// The early replies to all commands, if a [hurried](Pipeline::hurry_push) one has run out of time.
     #[inline]
-    pub fn forewarn(&mut self, now: Duration) -> Vec<Reply> {
+    pub fn forewarn(&mut self, now: Duration, has_taken: bool) -> Vec<Reply> {
         let (head, tail) = (self.queue.head(), self.queue.tail());
         let is_due = |it: &Command| {
             it.is_hurried() && it.awaits_outcome() && self.deadline(it).is_some_and(|at| at <= now)
@@ -41,6 +41,7 @@ impl Pipeline {
             return Vec::new();
         }
         let replies = Option::<Vec<_>>::from_iter(self.queue.range(head..tail).map(early_reply));
+        let replies = replies.filter(|_| !has_taken);
         if replies.is_some() {
             self.forewarned_end = tail;
         }

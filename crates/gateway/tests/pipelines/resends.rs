@@ -403,6 +403,20 @@ fn a_void_write_ahead_of_a_refused_copy_is_sent_again() {
     assert!(rig.wait(next, 300).is_empty() && has_sent_job(rig));
 }
 
+/// Its library would raise the error, and discard the job.
+#[test]
+fn a_push_behind_an_answered_take_gets_no_early_reply() {
+    for (first, later_replies) in [("INCR foo", 1), ("ZREM foo a", 0)] {
+        let rig = &mut rig_with_hold(600);
+        let client = connect(rig, "redis-py");
+        rig.send(client, &format!("{first}\r\nRPUSH bar job\r\n"));
+        rig.wait(client, 5);
+        rig.count(NEAR[1], 1);
+        assert_eq!(rig.wait(client, 50), [":1"]);
+        assert_eq!(rig.wait(client, 4000).len(), later_replies, "{first}");
+    }
+}
+
 #[test]
 fn an_early_reply_hides_no_refusal() {
     let rig = &mut rig_with_hold(600);

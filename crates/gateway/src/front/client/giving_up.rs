@@ -27,7 +27,7 @@ impl Client {
     pub(super) fn forewarn(&mut self, now: Duration, node: &mut Node) {
         if self.pipeline.holds_reads() {
             self.write_replies(now, node);
-            let replies = self.pipeline.forewarn(now);
+            let replies = self.pipeline.forewarn(now, self.exchange.must_run_whole());
             if !replies.is_empty() {
                 node.unordered.insert(now, self.conduct.peer(), self.pipeline.pending_slots());
                 // The client may yet give up the rest of a long pipeline. A reset shows nothing: Jedis always closes with one.
