@@ -120,15 +120,12 @@ func checkRestores(h *History, r *Report) {
 	}
 }
 
-// checkCoverage needs the archive to offer, in the end, the moment of each write that was not near a restart of a whole shard.
+// checkCoverage needs the archive to offer, in the end, the moment of each write since the archive began.
 // The store may fail no write.
 func checkCoverage(h *History, r *Report) {
 	for _, last := range h.Of("archive.last") {
 		for _, write := range h.Of("backup.write") {
-			mayLack := write.Got < 2*sec || slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-				return f.Ended() && !f.Mild && len(f.Nodes) >= len(regions) && f.During(write.Got-f.Aftermath()-2*sec, write.Got+2*sec)
-			})
-			if write.Done() && !mayLack {
+			if write.Done() && write.Got >= 2*sec {
 				at := int(write.Got / ms)
 				isCovered := slices.ContainsFunc(list(last.Reply), func(span any) bool { return number(list(span)[0]) <= at && at <= number(list(span)[1]) })
 				r.Expect("covered", isCovered, write.Got, "%v is in none of %v", write, last.Reply)

@@ -111,7 +111,7 @@ func abandoners(r *Run) {
 	})
 }
 
-// mostMemory is the hard limit for a `max_memory` of 16 MiB, with room for two requests that pass it (docs/limits.md).
+// mostMemory is the hard limit for a `max_memory` of 16 MiB, with room for two requests that pass it (docs/reference/limits.md).
 const mostMemory = (16 + 16/8 + 32 + 2*32) << 20
 
 func checkMemory(h *History, r *Report) {

@@ -47,7 +47,8 @@ func checkNotifications(h *History, r *Report) {
 				case "set;":
 					isRight = !write.Done() || !isOwed(write, write.Got+Time(number(cmd[4]))*ms)
 				case "expired;":
-					isRight = !isAfter
+					// It is disconnected in place of a `set` that comes late.
+					isRight = !isAfter || end.Role != "notice.stayed" && h.mayBeLate(write, anyShard, start.Node)
 				case "set;expired;":
 					isRight = true
 				}

@@ -11,7 +11,17 @@ import (
 )
 
 // removal is a record as `waybill history` and `waybill lost` print it.
-type removal struct{ Key, Item string }
+type removal struct{ ID, Key, Item string }
+
+// isOnlyUnproven tells whether the only doubt of `waybill lost` is that equal jobs may hide a loss. Without an id it
+// has that doubt after a fault, and for the last take of a scheduler that pushed through other connections.
+func isOnlyUnproven(output []byte) bool {
+	var verdict struct {
+		Unproven int
+		Doubts   []string
+	}
+	return json.Unmarshal(output, &verdict) == nil && verdict.Unproven > 0 && len(verdict.Doubts) == 1
+}
 
 // ask runs a subcommand until it can tell, which it cannot while a replica fills a gap.
 // It records the removals that `read` finds in the output, as pairs of a key and an item.
@@ -23,7 +33,8 @@ func (r *Run) ask(role, node string, read func(*json.Decoder) ([]removal, error)
 		command := r.command(append(args, "--json", "--dir", r.dir+"/cluster", "--node", node)...)
 		command.Stdout, command.Stderr = &output, &complaint
 		err := command.Run()
-		if foundLost := command.ProcessState.ExitCode() == 1 && output.Len() > 0; err != nil && !foundLost {
+		mayHaveTwins := !slices.Contains(cmd, "--id-pattern") && isOnlyUnproven(output.Bytes())
+		if foundLost := command.ProcessState.ExitCode() == 1 && output.Len() > 0; err != nil && !foundLost && !mayHaveTwins {
 			op.Err = fmt.Sprintf("UNSENT %v: %s", err, &complaint)
 			return false
 		}

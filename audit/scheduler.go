@@ -42,12 +42,14 @@ func (c *Client) schedule(pool []string) {
 	time.Sleep(100 * ms)
 }
 
-// lookForLostJobs asks two nodes which jobs are lost, has both put them back, and reads the schedule again.
+// lookForLostJobs asks two nodes which jobs are lost, with and without an id, has both put them back, and reads the schedule again.
 func (r *Run) lookForLostJobs(nodes ...string) {
 	if _, hasScheduler := r.atEnd.Load("LRANGE " + ready); !hasScheduler {
 		return
 	}
-	cmd := words("lost", "--from", delayed, "--into", ready, "--id-pattern", ".+")
+	byDefault := words("lost", "--from", delayed, "--into", ready)
+	cmd := slices.Concat(byDefault, words("--id-pattern", ".+"))
+	var ids []string
 	read := func(output *json.Decoder) ([]removal, error) {
 		var verdict struct {
 			Lost       []removal
@@ -58,10 +60,14 @@ func (r *Run) lookForLostJobs(nodes ...string) {
 		if verdict.CannotTell > 0 {
 			err = fmt.Errorf("of %d jobs: %v", verdict.CannotTell, verdict.Doubts)
 		}
+		ids = nil
+		each(verdict.Lost, func(it removal) { ids = append(ids, it.ID) })
 		return verdict.Lost, err
 	}
+	each(nodes, func(node string) { r.ask("lost.named", node, read, byDefault...) })
 	each(nodes, func(node string) { r.ask("lost.named", node, read, cmd...) })
-	each(nodes, func(node string) { r.ask("lost.put-back", node, read, append(cmd, "--put-back")...) })
+	putBack := slices.Concat(cmd, words("--put-back"), ids)
+	each(nodes, func(node string) { r.ask("lost.put-back", node, read, putBack...) })
 	c := r.NewClient(nodes[0])
 	defer c.Close()
 	c.insist("lost.schedule", "ZRANGE", delayed, "0", "-1")

@@ -145,7 +145,7 @@ func checkMetadata(h *History, r *Report) {
 
 // Memory
 
-// hoardLimits gives what a node may hold for each kind of client together (SECURITY.md, docs/pubsub.md, and the gateway's limit on output).
+// hoardLimits gives what a node may hold for each kind of client together (SECURITY.md, docs/reference/pubsub.md, and the gateway's limit on output).
 var hoardLimits = map[string]int{"unfinished-commands": 256 * mib, "unread-replies": 1024 * mib, "deaf-subscribers": 256 * mib, "greedy-subscribers": 32 * mib}
 
 // mostGrowth allows for buffers that double, and for what the node's other work takes meanwhile.

@@ -8,8 +8,10 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 - [why-lanes.md](why-lanes.md): why each region writes its own lane, and why the protocol is our own
 - [commit-rules.md](commit-rules.md): how many disks a write waits for
+- [log-only-replica.md](log-only-replica.md): a fifth voter with no keys
 - [former-holders.md](former-holders.md): a replaced machine may only be cut off
 - [old-disks.md](old-disks.md): why replicas that restart together wait for every peer
+- [sync-note.md](sync-note.md): why they need not, if their machines have stayed up
 - [founding-level.md](founding-level.md): the level at which a new cluster begins
 - [cost-of-level-3.md](cost-of-level-3.md): three loads before and after the fixes of level 3
 - [failover.md](failover.md): sealing a dead lane in two one-way trips
@@ -41,6 +43,8 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [cutting-one-pipeline.md](cutting-one-pipeline.md): no hole behind a shard's `OOM`, and costly commands that hold up only their own connection
 - [cluster-address.md](cluster-address.md): letting clients route, with no agreement on who is alive
 - [fences.md](fences.md): refusals end as the error leaves, and no node redirects
+- [whole-jobs.md](whole-jobs.md): a hand-out follows its saves, and many jobs go as a convoy
+- [quicker-bookings.md](quicker-bookings.md): a booking awaits no notice of its job's hash, and its `WB.DONE` runs last
 - [keepers.md](keepers.md): any list of masters finds every key
 - [databases.md](databases.md): databases as more slots, and a hold that the operator sets
 - [queue-libraries.md](queue-libraries.md): what eight job-queue libraries taught, and why a script counts for more than its size
@@ -68,6 +72,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [small-requests-large-costs.md](small-requests-large-costs.md): bounding what a short request can cause
 - [metering.md](metering.md): one meter for every request, in place of marking costly commands
 - [long-requests.md](long-requests.md): long requests
+- [admission-by-real-time.md](admission-by-real-time.md): costly writes, late commits and large clean-ups, in a patch that is not merged
 - [once-records.md](once-records.md): packing `WB.ONCE` records, and a repeated pop after a requeue
 
 **The node**
@@ -96,6 +101,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [gateway-cost.md](gateway-cost.md): what a gateway spends on a command
 - [pops-first.md](pops-first.md): what a full node serves first
 - [admission.md](admission.md): how much a gateway lets into a shard, who goes first, and when a pop is refused
+- [teams.md](teams.md): counting work by user, a share of it, and a memory cap for each database
 - [overload.md](overload.md): a fault at full load, and four reasons why the cluster did not recover
 - [detours.md](detours.md): why losing one node was worse than losing a region
 - [two-sides.md](two-sides.md): a thread for the gateway, and what the peak ran into next
@@ -107,6 +113,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 
 **Storage**
 
+- [vote-first.md](vote-first.md): a restart votes before it has loaded its keys
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
 - [checkpoints.md](checkpoints.md): writing only changed slots, within twice the data
 - [planted-glue-bugs.md](planted-glue-bugs.md): an early acknowledgement and a stale checkpoint that the tests missed
@@ -153,6 +160,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [deleting-and-replacing.md](deleting-and-replacing.md): simulating `DEL`, `FLUSHALL`, expiries and replaced machines
 - [drawing-features.md](drawing-features.md): every seed draws its features, and the judge keeps its rules while slots move
 - [tracing-a-sweep.md](tracing-a-sweep.md): the failing seeds of a large sweep, and whether the system or the judge was wrong
+- [sweep-before-0.3.md](sweep-before-0.3.md): 1,175 default seeds and 260 with the new features, and what became of each failure
 - [stalls-after-the-tick.md](stalls-after-the-tick.md): a debt counted twice, a ceiling too far ahead, and fetches that piled up on narrow links
 - [check.md](check.md): judging millions of operations from outside
 - [audit.md](audit.md): an audit from the documents alone, and what it found
@@ -166,11 +174,14 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [sharing-a-turn.md](sharing-a-turn.md): writes pass queued reads, and connections share a replica by cost
 - [timing-reads.md](timing-reads.md): what linearizable reads cost, and spinning only for forwarded ones
 - [audit-runs.md](audit-runs.md): what the audit has found
+- [checking-0.3.md](checking-0.3.md): an independent check of the whole job under faults, before release 0.3
 - [quick-tests.md](quick-tests.md): one build and one runner for all tests
+- [steady-tests.md](steady-tests.md): how often the tests of real processes fail by chance
 - [cost-of-the-redesigns.md](cost-of-the-redesigns.md): what the redesigns cost together
 - [repayments-under-jitter.md](repayments-under-jitter.md): why late messages stalled a shard with short TTLs
 - [judging-answer-times.md](judging-answer-times.md): judging how long an answer takes
 - [review-of-changed-tests.md](review-of-changed-tests.md): an independent check of the tests that changed since `da9cfe78`
+- [release-0.3.md](release-0.3.md): what was checked for release 0.3.0, and how the code has grown
 - [changes-before-0.1.md](changes-before-0.1.md): changes between `3a93944a` and release 0.1
 - [results-of-0.1.md](results-of-0.1.md): results up to release 0.1
 - [earlier-results.md](earlier-results.md): the results on one machine before that
@@ -179,7 +190,15 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 ## Transactions, the cache and the fleet
 
 - [Requests across shards](requests-across-shards.md)
+- [A job's requests commit in all their slots at once](parallel-commit.md)
+- [Neighbours in a pipeline commit as one request](bundles.md)
+- [A busy node lends its reading connections to further gateways](reading-gateways.md)
+- [Busy shards of one node advance side by side](shard-threads.md)
+- [Giving memory back](compaction.md)
+- [Shards of 25 GB](large-shards.md)
+- [Compressing the traffic between regions](compression.md)
 - [Lists that ignore a re-send](safe-re-sends.md)
+- [No guessing under a hold](no-guessing.md)
 - [Writes that change nothing, and turns at `WATCH`](idle-writes.md)
 - [The busiest queues](queue-figures.md)
 - [Eviction](eviction.md)
@@ -197,9 +216,21 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [How a process changes between spare and holder](a-node-without-a-seat.md)
 - [One command changes every node](applying-a-file.md)
 - [Each shard archives itself](archive.md)
+- [How a host knows that a folder is the share](archive-identity.md)
+- [A restore goes by a plan](restore-plan.md)
+- [A copy is told from its original by its machines](copies-are-told-by-their-machines.md)
 - [Cheaper seeds](cheaper-seeds.md)
 - [A `WB.ONCE` id belongs to its key's slot](ids-belong-to-slots.md)
 - [Who decides that a spare takes a seat](spares.md)
 - [Shards that serve speak for one that is silent](speaking-for-a-shard.md)
+- [Why a fleet's reads waited, and its plain address collapsed](slow-regions.md)
+- [Where the time goes on 240 machines](where-the-time-goes.md)
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [Results of builds before release 0.3](results-before-0.3.md)
+- [Routine work while one shard is down](one-shard-down.md)
+- [A node that is only a gateway](gateway-nodes.md)
 - [What a node sends to every other must not follow its load](starting-a-large-cluster.md)
 - [Waiting at held keys](waiting-at-held-keys.md)
+- [Waiting workers whose node is gone](absent-workers.md)
+- [Workers that wait on the same many queues](crowds.md)
+- [A manual and a reference](manual.md)

@@ -80,7 +80,7 @@ The price is that a node which freezes in the middle of a round holds up those s
 
 ## Room for a hot queue
 
-`waybill status` now [names a slot that fills its nodes](../docs/monitoring.md#a-hot-slot), and `waybill rebalance --isolate` gives it a shard. A plain `rebalance` did that only for a slot that
+`waybill status` now [names a slot that fills its nodes](../docs/reference/monitoring.md#a-hot-slot), and `waybill rebalance --isolate` gives it a shard. A plain `rebalance` did that only for a slot that
 costs as much as a whole shard, size included, which a short list among gigabytes seldom does. How full a node is comes from the kernel's count of each thread's time on a core and waiting for one, so the loops pay nothing for it.
 
 The other keys gain most. The queue gains only what they had cost its nodes.

@@ -284,3 +284,52 @@ Ten of those 21 were probed by hand, with no breach. It then ran 24 profiles aga
 In those pairs the new nodes took a median of 7% more CPU, and 14 to 19% more in five profiles. [A quiet machine](cost-of-level-3.md) shows less, on other loads.
 
 A pause of all nodes for a second is enough to put timely pops in doubt, also on 0.2.0. By reading, `Ages::lost` adds a gap that the monotonic age holds already. That is open, and has no test.
+
+## Seed 41077, for release 0.3.0
+
+**Only 14 of the 66 profiles ran**, since at the lowest priority each took up to ten minutes. In their 6.5 million requests no acknowledged write was lost, no job was popped or booked twice, and no node crashed.
+
+| Build and load average | No breach | Breaches |
+|---|---|---|
+| `bedae5e2`, 200 to 430 | `ambushed-spares`, `ambushed-peers`, `ghosts`, `storms` | `spares`, `disks`, `double`, `operator`, `joined`, `archive`, `backups`, `tls` |
+| `aa54a0fc`, 25 to 400 | `workers`, `disks` | `bookings`, `tls` |
+
+| Breach | Evidence |
+|---|---|
+| `deadline`, `healed`, `progress`, `polite-stop`, `store-aside`, and one `restored` whose read was refused | Calls were late or failed. Turns took up to 1.6 s. At a load of about 50, `disks` and `tls` had none of these. The other profiles did not run again |
+| `recovers` and `owners`, in `backups` | Lanes kept closing after the last restart, and a shard gave no answer. It did not run again |
+| `pubsub`, 4 in `spares` and 34 in `tls` | We traced the first of each. A subscriber went on without a shard that it could not reach, and was then disconnected, as promised. The check did not count that shard as down |
+| `fence`, 108 in `tls` | We read the first. The recorder stamped the error and the later write's reply together, after getting one reply in each of three seconds. So the error had probably left long before. It did not recur at the lower load |
+| `late-reply`, 61 | Not traced. It did not recur in `tls` at the lower load |
+| `ledger-facts`, 632, and 19 in `tls` at the lower load | Delivered jobs were listed as in doubt. Most of those shown were a scheduler's, around faults. [A node now follows a scheduler's writes from any address](../CHANGELOG.md#fixed), which would do that, but they are not traced |
+| `deadline`, 1 in `bookings` | A booking at held keys got `TRYAGAIN` after 2.9 s. Turns there may take 10 s |
+
+## Seed 52309, for release 0.3.0
+
+All 66 profiles ran on a release build of the final code, two and then seven at a time. They made 25.0 million requests under 430 faults. The first 13 ran beside the test suite, at a load of 43 to 258, and the others at 8 to 64.
+No acknowledged write was lost, no job was popped or booked twice, and no node crashed. The breaches of seed 41077 that we had put down to starvation did not recur: `fence`, `pubsub`, `recovers`, `owners`, and `late-reply` outside `frozen`.
+
+| Breach | Profiles | Evidence |
+|---|---|---|
+| `ledger-facts`, 644 | `crashes`, `links`, `moves`, `full`, `double`, `tls`, `disks`, `frozen` | The check wants a failed write of the same scheduler. A node no longer tells clients apart by address, so any client's counts. We judged the records again with a copy of the check that allows for that. Six then held, and 3 were left in `tls` and 92 in `frozen`, which are not traced. The check itself is unchanged |
+| `deadline`, 307 | `crossings`, `crossings-moved`, `crossings-clocks` | Those shown took turns at held keys, for up to 9.6 s |
+| `deadline`, 80 | `stalls` | The one shown was at a node whose replica's thread was stopped. It got `UNKNOWN` after 3.6 s. Not traced |
+| `deadline`, 3 | `crashes`, `links`, `moves` | An endless script took 2.5 to 2.8 s to be refused, at a load of over 120 |
+| `healed`, 23 and 702 | `moves`, `frozen` | A pipeline's write failed behind an earlier one, over a second after a heal. 0.2.1 had that in `frozen` too |
+| `linearizable`, `serial`, `session`, `causal`, `registers`, `cache`, `cache-ended`, `late-reply`, `ended` | `frozen`, `ageing` | Each example that we read was beside a region that was frozen whole, or a freeze of all. That is the stated assumption, and 0.2.1 had the same. We did not go through them all |
+
+## What the audit's page said of release 0.2.1
+
+Seed 30109 ran all 66 profiles on `406510f9`, and `heal` for its ten minutes. Release 0.2.1 differs from that only for re-sent pipelines and restores with a new store.
+They made 19.5 million requests under 420 faults. The load average was 105 to 556, on 32 cores, so they say little about how soon answers come.
+**No acknowledged write was lost, no job was popped or booked twice, and no node crashed.** All 3.2 million held writes were applied once and in order, and their nodes took at most 565 MiB.
+These were broken. [The journal](audit-runs.md) has the evidence, and earlier runs.
+
+| Promises | What was seen |
+|---|---|
+| B3, B10, P3, P9, P46 | Stale reads in a region that was frozen whole, with both its clocks. When all were, late replies in no ledger, and keys read after their end. [That cannot be fixed](bugs/21-one-machines-clock.md). |
+| P9, P13 | In one run of `moves`, four writes seemed to pass a failed one, and a late reply was in no ledger. The recorder was starved just then, and neither recurred. |
+| P17 | In `stalls`, messages came late from a shard with one replica stalled and one killed, which the check does not count as down. |
+| P26 | 642 writes took too long, and up to 9 s. Most were at keys with many rivals across shards. |
+| P44 | 28 jobs that had arrived in time were put in doubt, around freezes and pauses. |
+| B7, P18, P29, P33, P34, P45, P46, P71, P76 | Calls were late or failed with no fault in force, and two clusters were not whole after a minute. At a lower load, only P45 recurred, in `frozen`. |

@@ -492,7 +492,7 @@ An acknowledgement before the sync, and a checkpoint that keeps a spoilt slot, w
 | A stand-in that had never had a cluster client did not know that a home was paused, with the same result | By hand, in a second version of that fix | Every home is always pinged |
 | A long pipeline of reads was refused after 1.4 s on every attempt, with quorum reads or on a detour: 8,208 of 10,000 | Seed 9014, whose final reads never succeeded | Reads get more time while those ahead of them are being answered. That seed passes |
 | A shard that started out of touch with the others, on clocks that were a day ahead, moved the whole cluster's clock. Keys expired in every shard. Two wrong clocks of twelve were enough | By hand: 3 of 11 orders of starting | Such a shard waits for most of the cluster's wall clocks, and those three orders pass. A cold start with one region down and another's clocks far behind now waits too |
-| A push of 63 MiB gets its lane sealed and holds up other writes for a second. A `SET` of 16 MiB holds them up by about 0.2 s | By hand | Open, and in [the limits](../docs/limits.md) |
+| A push of 63 MiB gets its lane sealed and holds up other writes for a second. A `SET` of 16 MiB holds them up by about 0.2 s | By hand | Open, and in [the limits](../docs/reference/limits.md) |
 
 These found nothing: 1.5 million random commands on both addresses while nodes were paused, garbage on the peer and HTTP ports, tools run against a
 running node, a peer's folder copied to another node, files deleted from a folder, and `form` on one or two nodes of four.

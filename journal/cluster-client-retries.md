@@ -2,7 +2,7 @@
 
 **Decision.** A node uses `MOVED` and `TRYAGAIN` only for commands that were not applied, answers within 1.5 s, and
 finishes a pipeline before it closes the connection. Re-sends after a crash or a freeze are beyond the server, so the
-examples turn them off and repeat writes under `WB.ONCE`. [The guide](../docs/clients.md#cluster-clients) has the settings.
+examples turn them off and repeat writes under `WB.ONCE`. [The guide](../docs/reference/clients.md#cluster-clients) has the settings.
 
 ## When each client re-sends
 

@@ -48,6 +48,12 @@ Each row is one run, on a machine with a load of over 100 on 32 cores. The bucke
 
 We cannot tell how much of the VMs' 3 to 6% had these causes. We also suspected the load of the wiped replica's region, which goes to its neighbour. In the simulator that filled the neighbour's thread, and failed no pop.
 
+## A slow start
+
+At 7% a review, a sender took 20 s from 1 to 200 MiB a second, so the links of most rebuilds under load were never full. The rate now doubles until the first late commit, and then falls to a quarter,
+since a review sees the rate of the one before. Under the main job, 176 MB were rebuilt and the lane was open after 10.1 s, where it had taken 16. That is one run each, on a busy machine.
+A restart with no copy took 2.5 s of that. We have not tried it with the token bucket above.
+
 ## What is still wrong
 
 - The targets are a slowest pop of 600 ms, 0.1% refused and a rebuild in 90 s. **All three were missed** on these VMs, which have not been tried since the change above. With three replicas left, every commit waits for the fullest of them.

@@ -25,8 +25,7 @@ These are open.
 | 63000437 | The archive offered a moment, 0.25 s before shard 3 was removed, at which no shard in it had that one's slots. `restore` makes the same check as the judge, and refuses. Not traced | None |
 | 63000100 | A `WATCH` of a contended key got `TRYAGAIN` amid polite restarts. Not traced | None |
 | 63000568 | A held `WB.ONCE` was answered 15 s after a storm had ended. Not traced | None |
-| 62000177 | Two of four nodes were suspended, and a third restarted. The fourth's calendar made up for the time that stood still, which then leapt, so its date was 0.9 s ahead | `known_bug_dates_run_ahead…` |
-| 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
+| 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/reference/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
 | 62000430 | Under `reads = "quorum"`, a streamed read was late. A new connection has 16 reads in flight, and twice as many after each round. Each round crosses regions, and this read was in the third | `known_bug_a_new_connections_pipeline…` |
 | 18 of `--only --crossings --weather calm`, just before `91a3241b` | A pipeline took a commit more than the judge allows. It probably waited for [a notice](waiting-at-held-keys.md), since one of its keys has no letter, like the last key of the workload's `DEL` across shards | None |
 
@@ -49,9 +48,11 @@ Each failed once, at a load of 100 or more on 32 cores.
 | Test | Cause |
 |---|---|
 | `check::so_it_does_under_five_kinds_of_fault` | A shard lost its majority just after a `PUBLISH`, and `UNSUBSCRIBE` did not wait for that message. [Fixed](bugs/unsubscribe-passed-a-lost-shards-messages.md) |
-| The same, on a quiet machine | A shard lost its majority just after a `PUBLISH` again. The subscriber got later messages from the other shard, and was then disconnected, as [the manual says](../docs/pubsub.md#what-is-promised). The judge allowed no gap even so. It now does for a disconnected subscriber, if two faults struck one shard within a second of that `PUBLISH` |
+| The same, on a quiet machine | A shard lost its majority just after a `PUBLISH` again. The subscriber got later messages from the other shard, and was then disconnected, as [the manual says](../docs/reference/pubsub.md#what-is-promised). The judge allowed no gap even so. It now does for a disconnected subscriber, if two faults struck one shard within a second of that `PUBLISH` |
 | `packets::a_node_that_is_short_of_cores…` | No packet was repaired on one link in 2 s of loss. It now counts all twelve |
 | `history::lost::a_line_in_the_cluster_file…` | `waybill lost` kept exiting with 3, though the alarm had named the job. That replica copied the same part of its full history again and again. [Fixed](bugs/full-history-hid-an-alarms-loss.md) |
+| `sockets::a_pop_is_in_doubt_exactly…` | At `404e9df3` and a load of 230, its list was empty. By reading, its unchecked push of 8 MiB had failed. Its writes now have a hold, and their replies are checked |
+| `history::ledger::the_keys_past_a_shards_first_thousand…` | At `2c20aed9` and a load of 190, not all its pops were listed. By reading, `strand` hung up once any replica had the pops, so replies that were not yet sent went back by themselves. It now waits until all have reached its socket |
 | `disks::bound::writers_that_outrun…` | At a load of about 500, the disk passed its bound by 32 kB. Not traced |
 | Six others, at that load | Four got `TRYAGAIN` or `UNKNOWN` for a large write, and two waited in vain for `status` to be healthy |
 | `redis-benchmark` in `scripts/examples` | A pipelined `INCR` got `TRYAGAIN`. Not traced. It did not recur in 228 runs under load, nor in 240 of 0.2.0 |

@@ -5,7 +5,7 @@ Its fixed limit on work was replaced by [long requests](long-requests.md).
 **Decision.** Each request gets a meter that counts work, reply bytes and stored bytes, the same on every replica.
 The layers below the commands charge it, so a command cannot forget to. A request that exhausts its meter is refused
 with nothing changed. Work that no single client asked for, such as waking blocked pops, goes in steps.
-[docs/limits.md](../docs/limits.md) has the limits.
+[docs/limits.md](../docs/reference/limits.md) has the limits.
 
 ## The problem
 

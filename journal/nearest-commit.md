@@ -1,7 +1,7 @@
 # Committing at the nearest region
 
 **Decision.** Under `commit = "nearest"`, a shard of four answers a write once its owner and one named partner have it. It is off by default.
-[The protocol](../docs/internals/protocol.md#pairs) has the rules and the argument, and [the manual](../docs/operations.md#committing-at-the-nearest-region) the table of faults.
+[The protocol](../docs/internals/protocol.md#pairs) has the rules and the argument, and [the manual](../docs/reference/operations.md#committing-at-the-nearest-region) the table of faults.
 
 ## The problem
 

@@ -402,3 +402,26 @@ It covered the tests that changed just before 0.2.1. Four places had become less
 Nine `known_bug_` tests could have failed as expected for another reason. Each now first checks a control, or which call went wrong.
 Three tests of real clusters sent a write with no hold, which a busy machine could refuse. They now hold it.
 `take_unread` still waits for 30 commits, and not for a sign that the reply is confirmed.
+
+## After 0.2.1, up to `93323f62`
+
+This reading covered each hunk that removed or changed a line of a test or of the simulator. Of the deleted tests of re-sends it read only the names. It ran nothing, so a figure in a test's comment is its author's.
+
+**As strict, or stricter.** The `known_bug_` tests that became plain ones keep their assertions. The tests of `trust-disk`, of two spares that race and of recovery beside checkpoints now pass under every jitter.
+`held_writes_wait_unread…` heeds backpressure, and also bounds the bytes read. The crowded node of `catch_up` must serve with no excuse. `strand`, `sockets.rs` and `lost.rs` check more replies than they did.
+`excuses.rs` cuts the power where it killed, since a killed replica no longer needs an excuse. The ordering adversary counts on slack in fewer cases.
+
+**Less strict, with ground.**
+
+| Check | What it now allows | Ground |
+|---|---|---|
+| The judge of follow-ups | An entry in doubt is excused by a failed write of any client of that node, and not only of the same host. | The gateway no longer guesses which connections are one program's. The cost is needless entries, and no job is lost by it. |
+| `run_at_twice_the_load` | Recovery is judged once the backlog has drained, which may take 10 s. It was judged from 5 s on. | The disks cannot drain it sooner. The test now demands 90% of their speed meanwhile. |
+| `needs`, in `spares.rs` | A rule counts as needed if some jitter shows that. | One draw proved no more. The scene with the rule is unchanged. |
+| `deadly::has_died` | Any failed allocation counts as the script's. | The test still needs the log to name that call. |
+| The tests of guesses under a hold | They are deleted, and three `limit_` tests take their place. | The promises that they checked are withdrawn. |
+
+**Limits.** A re-send with no id has the bytes of a new write. An id that comes after its five minutes may be a new use. A dead worker behind a proxy sends what a busy one does.
+A shard with three of five disks emptied cannot tell that from lost writes. One twin of a job without an id looks like its delivery. In each case two pasts leave the nodes in one state, so each is a limit.
+
+**A gap.** `after_a_restart_the_longest_queues_are_shown…` calls the search itself, so it would pass if no replica did.

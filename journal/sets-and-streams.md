@@ -22,4 +22,4 @@ small part, and be written in chunks. The [tree and the packed list](keyspace-st
 ## What it costs
 
 Removing a range from a sorted set takes work for each member, so the meter refuses it unless few go or few stay.
-[docs/limits.md](../docs/limits.md) has the sizes. A waiting reader can miss an entry that is trimmed a moment after it was added.
+[docs/limits.md](../docs/reference/limits.md) has the sizes. A waiting reader can miss an entry that is trimmed a moment after it was added.

@@ -86,3 +86,21 @@ That is one run, and its stripes were 5.16 GB, so compression played no part.
 `9aa229e3`, which made a read cost one trip to its witness, is no longer in the code. With it, five simulator tests failed at `17c010ec`: three for late lives, one for a late calm read, and one for an upload that got `UNKNOWN`.
 They pass without it. We did not trace them, and some may only have been sent down other paths. Its one measured gain was a gateway's read p50, from 18.8 to 15.8 ms in one noisy run. The second run above had it.
 The change is kept in [trials/one-trip-reads.patch](trials/one-trip-reads.patch).
+
+## The figures that the manual of 0.2.1 gave
+
+On 16 four-core VMs, each serves 8,333 operations a second on small keys, and together they have the hot queue. Redis 7.0 is one plain server on each, which replicates nothing.
+The VMs' tunnels make each packet dear, and their speed varies. The build that ran there had [a change to reads](sixteen-machines.md#taken-back) which this one lacks.
+
+| | Waybill | Redis | Target |
+|---|---|---|---|
+| Read p50 and p99, from a cluster client | **7.9; 68** | 2.0; 19 | twice Redis's |
+| The same on the plain address | **11; 48** | | 2.5 times |
+| Pop p99 in the worst region | **242** | 23 | 190 |
+| Five times the load (two runs): failures; pop p99 | none; **746** | none; 244 | none; 400 |
+| Slowest pop elsewhere as a cut region heals (one run) | 262 | | 400 |
+| Rebuilding 5.2 GB under load (one run): seconds; failed pops | **124**; none | | 60; none |
+
+```sh
+waybill measure fleet --small-keys run routes direct gateway redis --rounds 3 --duration 5
+```

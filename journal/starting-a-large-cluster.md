@@ -1,7 +1,7 @@
 # What a node sends to every other must not follow its load
 
 **Decision.** A replica asks other shards, and tells gateways of its clock, the more rarely the more of them there are. Maps carry only what differs. Polls keep the census alive.
-**1,000 processes on one machine have still not become ready.** 200 in one region do, on as few cores for each.
+**All but the census is [back in the code](#brought-back), for large clusters only.** What follows is about the first attempt, in which 1,000 processes did not become ready.
 
 ## The problem
 
@@ -53,3 +53,30 @@ With these changes three scenes of the simulator failed: pops beside a flood of 
 The first was a weakness of its own, which the changes only brought to light: new connections begin in the writers' line. The other two were not traced. All were left out of release 0.2, and are kept as [a patch](trials/large-cluster-messages.patch). Its census needs a new level.
 
 Without them, the first scene passes as written, but fails at two other start times of four. Counting the first socket's read in each slice of `Clients::read` passed all four. That came too late to be tested further.
+
+## Brought back
+
+The paced and brief maps, the rationed statuses and the lighter probe are in the code again. They apply only above 17 shards, or 32 gateways, so a smaller cluster sends what it did. The census is still only in the patch, since it needs a level.
+Seed 13 of release 0.2.1, in which a write was 8 ms late with the patch, was not traced: its cluster is too small to run any of this now. The simulator's `--brief-maps` has small clusters use such maps, under moves, restores and dead shards.
+
+An answer has only the differences if its question asks for that, so a node of 0.2.1 still gets whole maps.
+
+**The patch had a bug.** It compared a clock that was still zero with the time that had passed, so every starting replica told every gateway its status five times a second. That also gave every simulated run other dice, which is the likeliest reason why unrelated scenes failed with it.
+We found it by comparing two traces of one scene, after three tests had failed. One was a stormy seed in which a life began 107 ms after its commit. That was not traced, and other dice may bring it back.
+
+| One region | Before | After |
+|---|---|---|
+| Maps in the simulated start of 32 shards: messages; MB | 3,968; 3.6 | 4,949; 1.2 |
+| MB on loopback until 60 processes were ready, one run each on a very busy machine | 307 | 157 |
+| Packets from an idle simulated node in a second, at 26 and 52 shards | not counted | 202 and 196 |
+
+A node that has stalled twice in 10 s now gives its links up to 5 s more, since the first run of 1,000 lost 250 links a second. That has not been tried at that size.
+
+**What still grows.** Each shard exchanges maps with every other, and each map has every shard's claim. A node keeps a gateway's link and a clock link to every neighbour, so its files grow, and so do their keep-alives, which the simulator lacks.
+
+| Not built | Why |
+|---|---|
+| Relayed maps | They save links only once those open on demand. In a trial they made a restart beside a dead shard take 24 s. |
+| One replica asks for its shard | In that trial it saved no CPU, and the start took longer. The others would also have to know whom it has heard, before they claim slots or report what they wait for. |
+| Links on demand | A first use was slow in the trial, and the slot map comes from those links. |
+| A committee for the clock | As tried, it weakens two promises. |

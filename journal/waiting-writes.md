@@ -68,7 +68,7 @@ Nor does a write leave in its last 0.4 s. One that is refused is safe to send ag
 - **Only input in the gateway's buffer first counted as held back.** What waited in the socket behind it got a fresh 1.4 s, and one stormy seed
   was answered after 1.59 s. Now everything counts that arrived before parsing went on.
 - **Seed 7040 looked like a hole that uploads had made.** It was the judge's mistake. On a connection that never pauses, a cut ends a second after
-  its cause, [as documented](../docs/clients.md#pipelines). The judge took an `ERR` for a new cause, though Redis's own errors cut nothing.
+  its cause, [as documented](../docs/reference/clients.md#pipelines). The judge took an `ERR` for a new cause, though Redis's own errors cut nothing.
   With that one line changed, `22c94c3` passes the seed.
 - **Seed 228 with `--only --clocks` had a real hole**, from the same lapse. The node's monotonic clock had jumped by 700 ms, so its second was over early.
   We first had the judge count the second by the node's clock, and an independent check rejected that. A gateway need not tell a jump from a pause:

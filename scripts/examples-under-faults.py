@@ -61,7 +61,7 @@ class Example:
         self.tag = f"{{jobs-{self.name}}}"
         self.list = f"{self.tag}:plain"
         self.jobs = {f"job:{number}" for number in range(PLAIN_JOBS)}
-        once(database, "RPUSH", self.list, *self.jobs)
+        retry(database, *once("RPUSH", self.list, *self.jobs))
         self.printed = Path(cleanup.enter_context(tempfile.TemporaryDirectory())) / "printed"
         self.leasing = command.split() + addresses
         self.workers = addresses * PLAIN_WORKERS_PER_REGION
@@ -86,7 +86,7 @@ class Example:
 
     def stop(self):
         # A "stop" can be lost like any other job, so there are spare ones.
-        once(self.database, "LPUSH", self.list, *["stop"] * len(self.workers) * 4)
+        retry(self.database, *once("LPUSH", self.list, *["stop"] * len(self.workers) * 4))
         for process in self.processes:
             assert process.wait(PATIENCE) == 0, f"{self.name} failed"
 
@@ -167,7 +167,7 @@ def main(waybill, folder, route, *arguments):
     faults = {"plain": FAULTS, "cluster": CLUSTER_FAULTS}[route]
     if route == "cluster":
         addresses = cluster_addresses(nodes)
-    once(database, "SET", "repeat", "yes")
+    retry(database, *once("SET", "repeat", "yes"))
     with ExitStack() as cleanup:
         examples = [Example(it, addresses, database, cleanup) for it in arguments]
         for example in examples:
@@ -187,7 +187,7 @@ def main(waybill, folder, route, *arguments):
             await_direct_route(nodes, examples)
         for example in examples:
             example.assert_running()
-        once(database, "DEL", "repeat")
+        retry(database, *once("DEL", "repeat"))
         for example in examples:
             example.stop()
         for example in examples:

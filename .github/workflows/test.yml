@@ -38,6 +38,7 @@ jobs:
           - cargo run --release -p waybill-sim -- order --from "$FIRST_SEED" --seeds 300000
           - cargo run --release -p waybill-sim -- order --from "$FIRST_SEED" --seeds 100000 --operator
           - cargo run --profile sweep -p waybill-sim -- cluster --from "$FIRST_SEED" --seeds 20000 --keep-going
+          - WAYBILL_JITTER=${{ github.run_number }} cargo test -p waybill-sim --features mutations
           - cargo run --release -- check --duration 30m
           - cargo install --locked cargo-fuzz && scripts/fuzz 600
     env:

@@ -1,4 +1,4 @@
 apiVersion: v2
 name: waybill
 description: A Redis-compatible, durable store that every region can write
-version: 0.2.1
+version: 0.3.0

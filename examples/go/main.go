@@ -80,20 +80,35 @@ func repeat(client redis.UniversalClient, request func() (any, error)) any {
 	}
 }
 
-// once runs a write exactly once. The tag in the id saves a commit for keys that share it.
-func once(client redis.UniversalClient, command ...any) any {
-	return retry(client, append([]any{"WB.ONCE", tag + rand.Text()}, command...)...)
+// once gives a write an id, with which it runs exactly once however often it is sent.
+func once(command ...any) []any {
+	return append([]any{"WB.ONCE", tag + rand.Text()}, command...)
 }
 
 func produce(client redis.UniversalClient) string {
 	job := "job:" + rand.Text()
 	// A transaction may span shards, but a cluster client would refuse to send it.
-	if _, isCluster := client.(*redis.ClusterClient); isCluster {
+	_, isCluster := client.(*redis.ClusterClient)
+	if isCluster {
 		job = tag + job
 	}
-	once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
-	// The push waits for that reply. A cluster client would send a pipeline's parts side by side.
-	once(client, "RPUSH", ready, job)
+	save := once("HSET", job, "state", "queued", "to", "someone@example.com")
+	push := once("RPUSH", ready, job)
+	if isCluster {
+		// It might send a pipeline's parts side by side.
+		retry(client, save...)
+		retry(client, push...)
+		return job
+	}
+	// In a pipeline both take one commit, and the push fails if the save does.
+	repeat(client, func() (any, error) {
+		ctx := context.Background()
+		return client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+			pipeline.Do(ctx, save...)
+			pipeline.Do(ctx, push...)
+			return nil
+		})
+	})
 	return job
 }
 

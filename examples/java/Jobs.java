@@ -102,19 +102,35 @@ public class Jobs {
     }
   }
 
-  /** Runs a write exactly once. The tag in the id saves a commit for keys that share it. */
-  static String once(UnifiedJedis client, String... command) throws InterruptedException {
+  /** Gives a write an id, with which it runs exactly once however often it is sent. */
+  static CommandArguments once(String... command) {
     var args = new ArrayList<>(List.of(command));
     args.add(0, TAG + UUID.randomUUID());
-    return retry(client, "WB.ONCE", args.toArray(String[]::new));
+    return command("WB.ONCE", args.toArray(String[]::new));
   }
 
   static String produce(UnifiedJedis client) throws InterruptedException {
     String job = "job:" + UUID.randomUUID();
-    once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
-    // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
-    once(client, "RPUSH", READY, job);
+    var save = once("HSET", job, "state", "queued", "to", "someone@example.com");
+    var push = once("RPUSH", READY, job);
+    if (client instanceof RedisClusterClient) {
+      // It would send a pipeline's parts side by side.
+      repeat(() -> client.executeCommand(save));
+      repeat(() -> client.executeCommand(push));
+    } else {
+      repeat(() -> enqueue(client, save, push));
+    }
     return job;
+  }
+
+  /** In a pipeline both take one commit, and the push fails if the save does. */
+  static Object enqueue(UnifiedJedis client, CommandArguments save, CommandArguments push) {
+    try (var pipeline = client.pipelined()) {
+      var saved = pipeline.sendCommand(save);
+      var pushed = pipeline.sendCommand(push);
+      pipeline.sync();
+      return List.of(saved.get(), pushed.get());
+    }
   }
 
   static Void work(String address) throws InterruptedException {

@@ -69,16 +69,28 @@ async function repeat(request) {
   }
 }
 
-// Runs a write exactly once. The tag in the id saves a commit for keys that share it.
-const once = (client, ...command) => retry(client, "WB.ONCE", TAG + randomUUID(), ...command);
+// Gives a write an id, with which it runs exactly once however often it is sent.
+const once = (...command) => ["WB.ONCE", TAG + randomUUID(), ...command];
 
 async function produce(client) {
   // A transaction may span shards, but a cluster client would refuse to send it.
   const job = `${client.isCluster ? TAG : "job"}:${randomUUID()}`;
-  await once(client, "HSET", job, "state", "queued", "to", "someone@example.com");
-  // The push waits for that reply. A cluster client would send a pipeline's parts side by side.
-  await once(client, "RPUSH", READY, job);
+  const save = once("HSET", job, "state", "queued", "to", "someone@example.com");
+  const push = once("RPUSH", READY, job);
+  if (client.isCluster) {
+    // It might send a pipeline's parts side by side.
+    await retry(client, ...save);
+    await retry(client, ...push);
+  } else {
+    await repeat(() => enqueue(client, save, push));
+  }
   return job;
+}
+
+// In a pipeline both take one commit, and the push fails if the save does.
+async function enqueue(client, save, push) {
+  const replies = await client.pipeline().call(...save).call(...push).exec();
+  for (const [error] of replies) if (error) throw error;
 }
 
 // Each worker has a connection of its own: ioredis puts all commands on one, and they would wait

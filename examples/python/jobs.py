@@ -4,6 +4,7 @@ A NODE is HOST:PORT, or cluster:HOST:PORT,HOST:PORT,... with the cluster address
 """
 
 import logging
+import re
 import sys
 import threading
 import time
@@ -26,6 +27,9 @@ LEASE_MS = 10_000
 # By default redis-py sends a command again after a timeout or a dropped connection, which would
 # push a job twice, or pop two and return one.
 SETTINGS = {"retry": Retry(NoBackoff(), 0), "socket_timeout": 5, "decode_responses": True}
+
+# A pipeline's error names its command first.
+PASSING_CODES = re.compile(r"(^|caused error: )(TRYAGAIN|UNKNOWN)")
 
 # A cluster client raises the last two when it finds no node, or has had TRYAGAIN many times.
 PASSING_ERRORS = (
@@ -75,25 +79,36 @@ def repeat(request, *args):
         try:
             return request(*args)
         except (redis.RedisError, RedisClusterException) as error:
-            has_passing_code = str(error).startswith(("TRYAGAIN", "UNKNOWN"))
+            has_passing_code = PASSING_CODES.search(str(error))
             passing = has_passing_code or isinstance(error, PASSING_ERRORS)
             if not passing or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
 
 
-def once(client, *command):
-    """Runs a write exactly once. The tag in the id saves a commit for keys that share it."""
-    return retry(client, "WB.ONCE", f"{TAG}{uuid.uuid4()}", *command)
+def once(*command):
+    """Gives a write an id, with which it runs exactly once however often it is sent."""
+    return "WB.ONCE", f"{TAG}{uuid.uuid4()}", *command
 
 
 def produce(client):
     # A transaction may span shards, but a cluster client would refuse to send it.
-    job = f"{TAG if isinstance(client, redis.RedisCluster) else 'job'}:{uuid.uuid4()}"
-    once(client, "HSET", job, "state", "queued", "to", "someone@example.com")
-    # The push waits for that reply. A cluster client would send a pipeline's parts side by side.
-    once(client, "RPUSH", READY, job)
+    is_cluster = isinstance(client, redis.RedisCluster)
+    job = f"{TAG if is_cluster else 'job'}:{uuid.uuid4()}"
+    save = once("HSET", job, "state", "queued", "to", "someone@example.com")
+    push = once("RPUSH", READY, job)
+    if is_cluster:
+        # It might send a pipeline's parts side by side.
+        retry(client, *save)
+        retry(client, *push)
+    else:
+        repeat(enqueue, client, save, push)
     return job
+
+
+def enqueue(client, save, push):
+    """In a pipeline both take one commit, and the push fails if the save does."""
+    client.pipeline(transaction=False).execute_command(*save).execute_command(*push).execute()
 
 
 def work(client, stop):

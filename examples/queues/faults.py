@@ -20,6 +20,9 @@ OUTAGE_SECONDS = 15
 CALM_SECONDS = 10
 # Each producer gets one job in each interval.
 INTERVAL = 0.5
+# A job goes to the thread that has waited longest, so a light load can pass a whole region by, as on Redis.
+# This many jobs for each producer are more than all the workers have threads.
+BURST = 16
 MIX = ["plain"] * 4 + ["delayed", "retried"]
 # BullMQ takes a job back from a dead worker within a minute and a half.
 SETTLE_SECONDS = 100
@@ -104,13 +107,20 @@ def pending_in_groups(fleet):
 def keep_busy(fleets, seconds, regions):
     """Submits jobs for so long. The workers of these regions must run some in the second half."""
     began, rounds = time.time(), int(seconds / INTERVAL)
+
+    def idle_regions(fleet):
+        return regions - {run.region for run in fleet.attempts(since=began + seconds / 2)}
+
     for number in range(rounds):
         for fleet in fleets:
             fleet.check_alive()
             fleet.submit(MIX[number % len(MIX)])
+            if number == rounds * 3 // 4 and idle_regions(fleet):
+                for _ in range(BURST):
+                    fleet.submit("plain")
         time.sleep(INTERVAL)
     for fleet in fleets:
-        if idle := regions - {run.region for run in fleet.attempts(since=began + seconds / 2)}:
+        if idle := idle_regions(fleet):
             raise Failure(f"{fleet.name}: no job ran in {sorted(idle)}")
 
 

@@ -46,7 +46,7 @@ LIBRARIES = {
     "sidekiq": Library("sidekiq", "sidekiq --require ./jobs.rb --concurrency 10", "ruby jobs.rb", "ruby features.rb"),
     "bullmq": Library("bullmq", "node jobs.mjs work", "node jobs.mjs produce", "node features.mjs"),
     "celery": python_library("celery", "celery --app with_celery worker --concurrency 2 --hostname {region}"),
-    "rq": python_library("rq", "rq worker --with-scheduler --url {url}"),
+    "rq": python_library("rq", "python with_rq.py work"),
     # By default an idle worker polls only about once a second, and so a busy one can take every job.
     "dramatiq": python_library(
         "dramatiq", "dramatiq with_dramatiq --processes 1 --threads 10", dramatiq_worker_timeout="50"
@@ -81,6 +81,8 @@ class Fleet:
         self.variables = dict(LIBRARIES[name].variables)
         # When each job was given to a producer.
         self.submitted = {}
+        # If it is supervised, a worker that exits is started again, and counted.
+        self.is_supervised, self.exits = False, 0
         self._events = defaultdict(lambda: defaultdict(list))
         self._log = open(self.folder / "events", "a+")
 
@@ -97,7 +99,8 @@ class Fleet:
         """`role` is "work" or "produce"."""
         library = LIBRARIES[self.name]
         url = f"redis://{address or self.addresses[region]}/{self.database}"
-        words = [word.format(tools=self.tools, region=region, url=url) for word in getattr(library, role).split()]
+        names = {"tools": self.tools, "region": region}
+        words = [word.format(**names) for word in getattr(library, role).split()]
         settings = {"REDIS_URL": url, "REGION": region, "JOB_FOLDER": str(self.folder)}
         with open(self.folder / f"{role}-{region}.log", "a") as log:
             self.processes[role, region] = subprocess.Popen(
@@ -124,7 +127,7 @@ class Fleet:
                 text=True,
             )
 
-    def start_everywhere(self, role):
+    def start_everywhere(self, role: str) -> None:
         for region in self.addresses:
             self.start(role, region)
 
@@ -136,7 +139,7 @@ class Fleet:
             pass
         process.wait()
 
-    def submit(self, kind):
+    def submit(self, kind: str) -> None:
         """Gives a job to each producer."""
         kind = kind if kind in LIBRARIES[self.name].kinds else "plain"
         for (role, _), process in self.processes.items():
@@ -145,7 +148,7 @@ class Fleet:
                 self.submitted[name] = time.time()
                 os.write(process.stdin.fileno(), f"{name}\n".encode())
 
-    def events(self, kind):
+    def events(self, kind: str) -> dict[str, list[Event]]:
         """For each job, its events of one kind: queued, error, resent, failed or ran."""
         position = self._log.tell()
         while (line := self._log.readline()).endswith("\n"):
@@ -155,7 +158,7 @@ class Fleet:
         self._log.seek(position)
         return dict(self._events[kind])
 
-    def attempts(self, since=0):
+    def attempts(self, since: float = 0) -> list[Event]:
         """The runs of all jobs, with those that failed because they were meant to."""
         jobs = [*self.events("ran").values(), *self.events("failed").values()]
         return [run for runs in jobs for run in runs if run.time > since]
@@ -163,10 +166,15 @@ class Fleet:
     def regions_at_work(self):
         return {run.region for runs in self.events("ran").values() for run in runs}
 
-    def check_alive(self):
-        for (role, region), process in self.processes.items():
-            if process.poll() is not None:
-                raise Failure(f"the process to {role} in {region} has exited")
+    def check_alive(self) -> None:
+        for (role, region), process in list(self.processes.items()):
+            if process.poll() is None:
+                continue
+            if role != "work" or not self.is_supervised:
+                raise Failure(f"{self.name}: the process to {role} in {region} has exited")
+            self.exits += 1
+            self.kill(role, region)
+            self.start(role, region)
 
     def wait(self, what, is_done, step=lambda: time.sleep(0.1)):
         deadline = time.monotonic() + PATIENCE
@@ -184,5 +192,5 @@ class Fleet:
         if errors := self.events("error"):
             raise Failure(f"these could not be queued: {sorted(errors)}")
 
-    def wait_for_workers(self):
+    def wait_for_workers(self) -> None:
         self.wait("every job has run", lambda: self.events("ran").keys() >= self.submitted.keys())

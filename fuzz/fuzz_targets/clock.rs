@@ -11,6 +11,7 @@ libfuzzer_sys::fuzz_target!(|messages: Vec<&[u8]>| {
         me: 0,
         regions: vec![0, 0, 1],
         shards: vec![vec![0, 1, 2]],
+        listeners: Default::default(),
         round_trips: vec![None, Some(Duration::from_millis(60))],
         is_founder: true,
         has_own_core: true,

@@ -177,7 +177,7 @@ That may be why a date once differed by 12 ms after moves and a restore on a sta
 
 **Two cut-off nodes of five, in a cluster of one region, bore out each other's fast clocks** and ended their shards' lives early. All that they see is as if the other three had died, so they cannot both go on and be right.
 A shard's only replica now stops serving while it hears under half of the nodes of its region that it has ever heard, as it did while it heard none. **That costs availability: if three nodes of five are down, the other two refuse commands too**,
-until one returns or they are restarted [with an excuse](../../docs/recovery.md#starting-while-a-shard-is-down). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
+until one returns or they are restarted [with an excuse](../../docs/reference/recovery.md#starting-while-a-shard-is-down). See `nor_do_two_nodes_of_five_that_are_cut_off_and_run_fast_alike` and
 `with_right_clocks_all_the_time_counts_in_which_an_only_replica_heard_no_majority`.
 
 **An independent check of those** swept 150 stormy seeds with moves and wrong clocks, and found no slot with two owners, no lost key and no stuck move. It found [a leap that a taker was not told of](new-more-ends-of-lives.md), and the older life that is open above.

@@ -29,6 +29,9 @@ Nothing has been written then: empty the folders and form or restore them again.
 The one scene in 500 that is still stuck, number 277 of five replicas, is no split. Three of the five disks are formed again after they have answered a fourth, which then starts on those answers.
 To the two that remain, that is a started shard which has lost a majority of its disks, and those could have committed writes. A rule that started it would also start a shard that has lost acknowledged writes, so it stays stuck.
 
+A repeated `form` never gave a disk a new mark, but a repeated `restore --replace` did. It now leaves a sound disk of the same origin as it is, unless that has started. So only emptying the folders can cause this scene, which is now a stated limit.
+`a_repeated_restore_leaves_a_disk_that_has_not_started_as_it_is` in `crates/waybill/tests/seats/planning.rs` shows that.
+
 **Cost.** A founding takes up to one more round trip, and a disk that learns of it from a peer takes one more again. Empty and marked disks send a message that they did not send before.
 The golden scripts begin 10 ms later for that, and tell the same stories. Four scenes of the simulator rested on the moment of the founding or on the dice that it used up, and were changed to allow for that.
 

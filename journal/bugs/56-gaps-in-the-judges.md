@@ -51,7 +51,7 @@ See `a_stale_read_long_after_the_last_fault_is_named`.
 | Stormy 18100021 at `aef93c37`, with `--only --clocks --pubsub` | A shard took 3.1 s to start after a power loss, so a write came 3.2 s late | For a put-off, a fault lasts until the lanes that it closed in that shard are open |
 | Stormy 2107, in [bug 17](17-lives-ended-early.md) | A lone node was joined as it started, with every wall clock 2 s ahead | Its lanes' first readings are held against the date of its last envelope, as the shard holds them |
 | 18000253 at `aef93c37`, and calm 16 at `73ade058` with `--only --moves --redirects` | An `EXEC` could not tell whether a watched key had changed, and a job that its connection had just taken was put in doubt | That error counts as a failed write, of its own connection alone |
-| 18000603 at `aef93c37` | A node of three restarted while another was out of reach, and refused a read 3.1 s later | A restarted node counts as away while [too few peers](../../docs/recovery.md#restarting-while-a-region-is-down) are in its reach for it to start. Seeds 18100001 and 18100292 showed that a stalled peer is out of reach too |
+| 18000603 at `aef93c37` | A node of three restarted while another was out of reach, and refused a read 3.1 s later | A restarted node counts as away while [too few peers](../../docs/reference/recovery.md#restarting-while-a-region-is-down) are in its reach for it to start. Seeds 18100001 and 18100292 showed that a stalled peer is out of reach too |
 
 **Short runs of `waybill check` ended as `UNTESTED` on busy machines**, and so failed tests now and then. They lacked a commit under `WATCH`, a read of a deleted key, or 50 writes in a region.
 The clients now [go on until they have the evidence](../../docs/internals/testing.md#the-verdicts), and no verdict needs less. A cut in which no `READONLY` read is answered still leaves a run untested. That was seen once, at a load of 260 on 32 cores.

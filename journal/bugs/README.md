@@ -100,7 +100,7 @@ Each file says what is fixed, and what is not.
 - [A clock's jump ended the hold of commands that were still unparsed](jump-ended-the-hold-of-unparsed-commands.md)
 - [A cluster client got each notification from every master](each-master-sent-every-notification.md)
 - [A cluster client missed a notification, or got it twice, when its slot moved](notification-missed-behind-a-move.md)
-- [A cluster client misses or repeats a notification as a master fails or returns](notifications-as-a-master-fails.md)
+- [A cluster client got a notification twice as a master returned](notifications-as-a-master-fails.md)
 - [A cluster's first `apply` undid an edit that was made on most hosts](first-apply-undid-an-edit-on-most-hosts.md)
 - [A copy that was revised twice undid another admin's edit](revised-copy-undid-an-edit.md)
 - [A cut-off region refused stale reads of held keys](stale-reads-of-held-keys-were-refused.md)
@@ -156,6 +156,11 @@ Each file says what is fixed, and what is not.
 - [A refused `FUNCTION LOAD` took effect, and a confirmed `FUNCTION FLUSH` did not](crossing-changes-of-libraries.md)
 - [A rehearsed restore took over the cluster's archive](rehearsal-took-over-the-archive.md)
 - [A rehearsed restore wrote to the real cluster's archive](rehearsal-wrote-to-the-real-archive.md)
+- [A rehearsal became the latest backup](rehearsal-became-the-latest-backup.md)
+- [A restore with a new store went back to the old one](restore-went-back-to-the-old-store.md)
+- [One host without the share spoiled the archive](one-unmounted-host-spoiled-the-archive.md)
+- [A cluster's first `apply` turned the archive off](first-apply-turned-the-archive-off.md)
+- [The archive offered a moment that lacked a removed shard](archive-offered-a-moment-without-a-removed-shard.md)
 - [A removed seat came back with its last holder](removed-seat-came-back-with-its-holder.md)
 - [A removed shard took its spool along](removed-shard-took-its-spool-along.md)
 - [A removed user logged in at a node with an empty disk](removed-user-returned-with-an-empty-disk.md)
@@ -241,13 +246,15 @@ Each file says what is fixed, and what is not.
 - [Lettuce's cache stayed stale when it was told to forget everything](lettuce-could-not-forget-everything.md)
 - [Long reads were refused on an idle node](long-reads-are-refused.md)
 - [Long stored names were read again and again, unpaid](long-names-are-read-unpaid.md)
+- [A new holder that was asked to stop never settled](new-holder-never-settled.md)
+- [A read that came in pieces waited for the stream behind it](read-in-pieces-waited-for-its-stream.md)
 - [Merged arrival times ended lives late](merged-arrivals-ended-lives-late.md)
 - [Monitors, caches and subscribers heard what their users may not](listeners-outlived-their-users.md)
 - [New ports were announced before they opened](new-ports-were-announced-before-they-opened.md)
 - [On an overloaded machine the demo reported jobs as booked twice](the-demo-reported-double-bookings.md)
 - [One `XADD IDMP` let a held transaction push twice](idmp-hid-a-transactions-push.md)
 - [One date gave different states as the archive grew](one-date-gave-two-states.md)
-- [One key's `expired` event can come before its `set`](one-keys-events-swap.md)
+- [One key's `expired` event could come before its `set`](one-keys-events-swap.md)
 - [One large pop makes a stopping node refuse pops for a minute](large-pop-prolongs-a-stop.md)
 - [One library of functions made a whole export unloadable](library-makes-an-export-unloadable.md)
 - [One machine's wrong clock ended leases, locks and lives early](one-wrong-clock-ended-leases-and-lives.md)
@@ -286,7 +293,16 @@ Each file says what is fixed, and what is not.
 - [The zone `+2` was read as `+20:00`](short-zone-offset-was-misread.md)
 - [Two edits that never met both succeeded](applies-that-never-met.md)
 - [Two kinds of exported library failed in Redis or Valkey](exported-libraries-that-failed.md)
+- [Dates ran ahead after a clock was set back](dates-ran-ahead-of-a-set-back-clock.md)
+- [Undelivered jobs changed places if their reports came apart](undelivered-jobs-changed-places.md)
+- [Pops that `restore --shard` had undone were listed as in doubt](undone-pops-were-listed.md)
 - [Two old disks undid confirmed writes](two-old-disks-undo-writes.md)
+- [`trust-disk` accepted a copy that was one start old](trust-disk-accepted-a-copy-one-start-old.md)
+- [Restarted processes beside an absent node waited for an operator](restarts-beside-an-absent-node-waited.md)
+- [A planned rehearsal joined the original](planned-rehearsal-joined-the-original.md)
+- [An undo left the plan's cluster file in force](undo-left-the-plans-file.md)
+- [A restore was recorded after its first dates](restore-was-recorded-after-its-first-dates.md)
+- [A throttling store failed restores, and the archive had needless gaps](store-errors-and-gaps-in-the-archive.md)
 - [Two shards announced the end of one life](two-shards-announced-one-end.md)
 - [Under `ulimit -d`, the first script ended every replica of its shard](first-script-ended-nodes-under-a-data-limit.md)
 - [Undoing a whole restore shard by shard left slots with no owner](undo-by-shard-lost-slots.md)
@@ -297,6 +313,7 @@ Each file says what is fixed, and what is not.
 - [`CLIENT ID` gave the same ids after a restart](client-ids-repeated.md)
 - [`EXPIREAT` let a re-sent push through `unique_pushes`](expireat-let-a-resend-through.md)
 - [`INFO` stood still on a starved node](info-lagged-on-a-starved-node.md)
+- [`waybill check` excused a subscriber's gap beside any two faults](judge-excused-gaps-beside-mild-faults.md)
 - [`UNSUBSCRIBE` was answered without the last messages of a shard that was down](unsubscribe-passed-a-lost-shards-messages.md)
 - [`WB.ONCE id RENAME` into a full shard panicked its node](rename-into-a-full-shard-panicked.md)
 - [`XREAD BLOCK` missed an entry that was removed at once](blocked-reader-missed-an-entry.md)
@@ -320,7 +337,37 @@ Each file says what is fixed, and what is not.
 - [`waybill lost` misjudged where a push could be waiting](lost-asked-the-wrong-nodes.md)
 - [`waybill lost` named jobs that had run](lost-named-jobs-that-had-run.md)
 - [`waybill lost` read only the latest 250,000 takes](lost-read-one-page-of-takes.md)
+- [A restart refused its clients, and Asynq ran finished tasks again](restart-refused-its-clients.md)
+- [A large push got `UNKNOWN` when its replica stopped politely](upload-ran-late-at-a-polite-stop.md)
+- [Queue libraries timed out under a hold](libraries-timed-out-under-a-hold.md)
+- [A container's node ignored SIGTERM while it recovered](first-process-ignored-sigterm.md)
 - [`waybill restart` halted at a node that was still starting](restart-halts-at-a-starting-node.md)
 - [`waybill unclaimed` skipped keys past a shard's first 1,000](unclaimed-skipped-keys.md)
+- [A pipelined push outlived its failed hash](push-outlived-its-hash.md)
+- [An aborted push made the stream of a take with three pairs](aborted-push-made-a-stream.md)
+- [A transaction ran without a command whose option its shard did not know](transaction-ran-without-a-later-option.md)
+- [A full shard put off the retry of a request across shards](full-shard-put-off-a-retry-across-shards.md)
+- [A large write got `CROSSSLOT` at a cluster's first move](large-write-at-the-first-move.md)
+- [`SCRIPT LOAD` said "not applied" of a script that ran](script-load-said-not-applied.md)
 - [ioredis got shard messages twice after a move or a restart](ioredis-got-shard-messages-twice.md)
 - [ioredis's subscriber stayed deaf after a cut](subscriber-stayed-deaf-after-a-cut.md)
+- [Guesses under a hold discarded jobs, refused new writes and undid acknowledged ones](guesses-under-a-hold.md)
+- [`SLOWLOG`, `CLAIM`, `rebalance` and a stuck queue](stray-argument-false-nil-and-two-blind-spots.md)
+- [A `WB.ONCE` id lapsed before the hold did](once-lapsed-within-the-hold.md)
+- [Held connections read ahead beyond their bound](held-input-was-not-counted.md)
+- [A kept push was dropped as overtaken](kept-push-was-dropped-as-overtaken.md)
+- [Narrow links collapsed under their own parity](narrow-links-collapsed-under-their-own-parity.md)
+- [Short ticks refilled narrow links every few seconds](short-ticks-refilled-narrow-links.md)
+- [Late answers under other dice](late-answers-under-other-dice.md)
+- [Restarts left jobs of RQ and Dramatiq waiting](restarts-left-jobs-waiting.md)
+- [A push behind a save in another database got an error](push-behind-a-save-in-another-database.md)
+- [Full disks stopped their shard](full-disks-stopped-their-shard.md)
+- [Sick nodes kept their seats and their clients](sick-nodes-kept-their-seats-and-clients.md)
+- [A long script failed a neighbouring shard over](a-long-script-failed-a-neighbouring-shard-over.md)
+- [A refused push kept its slot shut](a-refused-push-kept-its-slot-shut.md)
+- [A restore through old disks took the wrong writes](a-restore-through-old-disks-took-the-wrong-writes.md)
+- [Judges claimed more than the documents](judges-claimed-more-than-the-documents.md)
+- [A re-sent pipeline's library discarded a popped job](resent-pipeline-discarded-a-job.md)
+- [`waybill check` allowed no turns at held keys](check-allowed-no-turns.md)
+- [Hand-overs put off the error of a request across shards](hand-overs-put-off-an-error.md)
+- [One waiting booking sent all others by holds](one-waiting-booking-sent-all-by-holds.md)

@@ -30,7 +30,7 @@
 - **Fix.** Its error carries those words, and the slot of their first key is fenced (`front/client/refusals.rs`). In a transaction that happens at `EXEC`. The error waits while the rest of the request arrives, for 1.5 s at most.
 - **Undone.** A fence for all slots failed 115 other callers' writes on one shared connection.
 - **Cost.** Those callers' writes to the same slot get `TRYAGAIN` for 250 ms. In a database other than 0, that is all their writes.
-- **What remains.** The slots of its other keys are not fenced, nor any if the first key comes after the large argument.
+- **Its other keys** were at first not fenced. Now it stops all slots if it has several, or if a key was skipped, as any failed write across slots does. To parse on for the keys would delay the error, and gain only where they share a tag. A transaction counts all its writes.
 - **Tests.** `a_write_that_is_too_large_to_parse_stops_the_later_writes_to_its_slot` and the one that follows it.
 
 ## Any pipeline, behind a write that arrived slowly

@@ -13,6 +13,6 @@ So the workers kept the host writing, and popped until the grace period ended. T
 
 **Cost.** Workers are turned away for up to 15 s. So is a scheduler that still holds jobs after 45 s, and pops on the same connection.
 
-**Still open.** A host that goes on writing, as Celery's and Huey's did, still gets the finished jobs listed: `known_bug_a_stop_lists_the_items_of_a_clean_up_whose_host_goes_on_writing`. It sends what a slow scheduler does.
+**Still open.** A host that goes on writing, as Celery's and Huey's did, still gets the finished jobs listed: `limit_a_stop_lists_the_items_of_a_clean_up_whose_node_goes_on_taking_writes`. It sends what a slow scheduler does.
 
 **Test.** `a_long_follow_up_leaves_workers_the_end_of_the_grace_period`.

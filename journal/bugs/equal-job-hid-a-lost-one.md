@@ -18,6 +18,14 @@ At first a replica that had restarted vouched for the time before, and so for it
 
 **Cost.** Jobs without an id that were taken during a restart, or before one of the replica that answers, give 3, until `--since` leaves them out.
 
-**What is left.** If the scheduler itself dies while all nodes run, the cluster gets exactly what a healthy one sends, so no verdict can differ: `known_bug_without_an_id_an_equal_job_hides_a_lost_one_if_no_node_was_away`. A replica of release 0.2 tells of no outages.
+**A scheduler that dies while all nodes run.** We held that the cluster then gets what a healthy one sends. That is true only of the shard: the gateway sees the connection end, or fall silent, after its take.
+It now remembers that, and the command and the alarm ask the node that the record names. To log the fact would spare that question, but cost a commit for every worker with a long job. We did not build that.
+To demand the push on the take's own connection would leave no gap, but would give 3 for every healthy scheduler with a pool, so at first we did not.
 
-**Test.** `an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id`.
+**A scheduler that drops a job and goes on.** Beside exactly one equal job, it sends the bytes of a healthy one with two connections. We first let both pass, and counted any later write as the push, even a heartbeat.
+Now we do demand the push on the take's own connection: the gateway keeps a fingerprint of each taken item until that connection stores it. So a healthy scheduler with a pool and no ids gets 3, which is the truth.
+That replaced the rules about silence and about a second copy. A connection that owes 1,024 items is a worker's, and is followed no further, so a steady worker pays nothing.
+
+**What is left.** The gateway does not know the route. A scheduler that stores the very job in some other collection, or passes it to a script that drops it, counts as having pushed it.
+
+**Test.** `a_single_twin_hides_no_job_whatever_else_its_scheduler_goes_on_to_write`, `an_equal_item_proves_a_delivery_unless_a_node_was_away_and_the_job_has_no_id`, `an_equal_job_proves_nothing_if_the_scheduler_has_ended_or_fallen_silent`, and the one after it.

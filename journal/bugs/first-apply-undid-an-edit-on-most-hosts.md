@@ -1,6 +1,6 @@
 # A cluster's first `apply` undid an edit that was made on most hosts
 
-**Fixed, unless the file has some of those edits.** It was left over from [an earlier fix](leftovers-and-silences-of-subcommands.md).
+**Fixed**, and [later](first-apply-turned-the-archive-off.md) also for a file that has some of those edits. It was left over from [an earlier fix](leftovers-and-silences-of-subcommands.md).
 
 **How it showed.** A setting was changed on three hosts of four, or on all. The first `apply` of a file without it put it back in silence. A file that had it was refused, because of the fourth host.
 

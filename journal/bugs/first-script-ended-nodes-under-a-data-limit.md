@@ -8,6 +8,9 @@
 
 **Cost.** A script that takes over 4 MiB makes one more system call for each 4 MiB.
 
-**Limits.** A node still ends if a script really needs more than the limit leaves, since an error would set that replica apart. `ulimit -v` counts the reserved region too, and the manual says to leave it unset.
+**Limits.** A node still ends if a script really needs more than the limit leaves, since an error would set that replica apart.
 
-**Test.** `scripts_run_under_a_limit_on_the_data_segment` in `crates/waybill/tests/scripts.rs`.
+**The same under `ulimit -v`.** That limit counts reserved address space too, and each interpreter reserved 8 GiB to find a region on a multiple of 4. It now maps only the pages that it uses, at an address that it
+chooses far from the system's own. To reserve just the region would still have cost 4 GiB for each thread. Two tests used this bug to end a node, and now give it a script that really does not fit.
+
+**Test.** `scripts_run_under_limits_on_the_data_segment_and_the_address_space` in `crates/waybill/tests/scripts.rs`.

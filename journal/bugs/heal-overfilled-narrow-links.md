@@ -43,7 +43,26 @@ The table has the slowest pop in ms, for cuts that begin so many ms later than t
 | Keep the pace while the peers are present and their echoes only late | All four bad moments that were tried stayed bad |
 | That, and begin at 0.5, and rise to full speed over a second | 7 of 8 moments failed. The detours then last longer |
 
-So no pace of catching up seems to cure it. The next thing to try is to pace what a gateway sends again after a failover.
+So no pace of catching up cured it.
 
-**Tests.** `known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull` tries up to twelve moments, so it does not depend on one.
-`a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours` has three at 30 MB a second. The first test's case of 20 still passes only because its moment is a good one.
+**The two causes.** Counting each node's bytes by kind showed them. The first 200 ms of catching up leave a queue of 100 to 190 ms, which stands.
+
+- At 150 ms a gateway left its replica by choice, with its whole window. The next replica sent those 600 kB to three peers, and so had the next queue. With over 128 KiB in flight, a gateway now leaves only once its pings take 230 ms.
+- A replica that suspected a lane sent every peer what it lacked of that lane, unasked and with no pace. For the healed one that was 5 to 27 MB, which got the sender's own lane sealed. It now does so only for peers that keep up.
+
+| At 20 MB a second | Moments that fail | The slowest pop, in ms |
+|---|---|---|
+| Before | 6 of 10 | 437 to 3,243 |
+| The first rule | 1 of 8, with 777 failed pops | 455 to 1,399 |
+| That, with 400 ms for 150 | The same | The same |
+| The first, and the pace kept while a third replica is late but has an open lane | The same one, of 16 | 430 to 1,399 |
+| **Both rules** | The same one, of 5, with no failed call. None of 11 more jitters at the test's own moment | 433 to 1,115 |
+
+Those runs had a first form of the first rule, which asked for 150 ms more than twice the other replica's time. A gateway in the farthest region then stayed too long with a slow node, and `nor_does_one_with_a_slow_way_out` failed under 8 jitters of 8.
+With 230 ms that passes all 8, and the heal's test passes the 4 that were tried.
+
+At that one moment a burst on the links of other regions' gateways still gets a lane sealed. On links of 17 MB a second, which the shard's own traffic nearly fills, pops still take over a second.
+
+**Tests.** `a_heal_sets_off_no_chain_of_failovers_where_links_are_full` has two moments that took 1.1 and 1.8 s before.
+`known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull` tries up to twelve moments, and now at 17 MB a second, since none of them fails at 20 any more.
+`a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours` has three at 30 MB a second.

@@ -17,6 +17,8 @@
 **Cost.** With one late lane, a heartbeat can have 80 ranges where it had 16. With three, it had 48. The 36 tests of narrow links, overload and uploads that we ran passed with a build that merged nothing below 80.
 
 **What is open.** A backlog that fills the word still costs about a fortieth of its length for each late lane.
+The cause is the word's size: its 80 ranges are spread over all late lanes, and each takes its latest arrival. A merge never makes an arrival earlier, so no life ends early, and all replicas end it at the same place in the order.
+That is all that release 0.2.1 promised, and it has the same code. Each cure above changes what goes with every heartbeat, so none was tried for 0.3.0.
 
 **Test.** `merging_spreads_its_error_evenly_over_a_growing_delay` in `crates/replica/src/stopwatch/word.rs` allows one lane 8 ms, where it allowed 40.
 `known_bug_a_long_backlog_in_several_lanes_puts_lives_off_too_far` shows the rest.

@@ -6,7 +6,7 @@
 
 **Cause.** After a `MOVED`, it asks that node for the slots on a new connection, for which it turns reconnecting off. It does so in the options of the connection that it already has, unless `defaults` makes it copy them. So that one never reconnects.
 
-**Fix.** [The page on cluster clients](../../docs/clients.md#cluster-clients) gives the setting.
+**Fix.** [The page on cluster clients](../../docs/reference/clients.md#cluster-clients) gives the setting.
 
 **Cost.** None.
 

@@ -16,7 +16,9 @@
 
 **Cost.** One look-up for each batch that pops, and about 20 spans of 35 bytes for each node that pops, or 4,096 at most. No mark is kept this way once the shard has 524,288.
 
-**Still open.** The put-back of a pop that had been repeated has the first answer's time, and the copy has the repeat's:
-`known_bug_the_job_of_a_repeated_pop_that_was_put_back_is_listed_after_many_later_put_backs`. Spans stay behind in a move, so the taker knows of a copy only once that node pops there too.
+**Level 4.** Three gaps were left. A repeated pop's put-back has the first answer's time, and the copy has the repeat's, so a repeat now leaves a span that ties the two. Spans stayed behind in a move, and now go with *take*.
+The cap of 524,288 is gone, since the nodes' words already bound these marks. Each gap's test had failed before.
+
+Two more were closed later. A node's pops were not noted once it had 4,096 spans, and now its latest span is widened to cover them. A restore kept the marks but not the spans, and now keeps both.
 
 **Tests.** `a_job_that_was_put_back_or_popped_again_is_not_listed_after_many_later_ones`, and the one after it.

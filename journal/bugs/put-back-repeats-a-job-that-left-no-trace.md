@@ -1,6 +1,6 @@
 # `lost --put-back` repeats a job that left no trace
 
-**Open.** Found by an independent check of schedulers.
+**Fixed.** Found by an independent check of schedulers.
 
 **How it shows.** A scheduler takes a job and runs it itself, or passes it on in a string or hash that is then deleted. The job counts as lost, and runs again if it is put back.
 
@@ -17,4 +17,7 @@ The command already refuses if no job of the route has arrived, which covers a s
 | Record only the values that match a recent take | The take is often in another shard, and only the operator's later `--id` says what matches. |
 | Have the operator name those keys | That is a new option, and the default would be as it is. |
 
-**Tests.** `known_bug_a_job_that_its_scheduler_ran_itself_is_put_back`, and `known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back`.
+**Fix.** The command no longer decides. `--put-back` takes the ids of the jobs that the operator knows not to have run, and still makes its checks for those.
+With no id it only reports, and exits with 1. A usage error would have hidden the report from scripts that still pass the bare option.
+
+**Test.** `only_the_lost_jobs_that_are_named_go_back`.

@@ -1,6 +1,6 @@
 # A rehearsed restore wrote to the real cluster's archive
 
-**Fixed, unless the real cluster is stopped and the copy's file is older than its `[backup]`.** An independent check of the operator's tools found it. It came with keeping the applied file in backups.
+**Fixed.** What this entry leaves open was [closed later](rehearsal-became-the-latest-backup.md). An independent check of the operator's tools found it. It came with keeping the applied file in backups.
 
 **How it showed.** A copy with the same addresses and no `[backup]` got that table back from `applied`. The real cluster's `backups` then exited with 1.
 

@@ -11,4 +11,4 @@ and an archive with lives, which 0.2 settles by later envelopes. There `restore`
 
 **Cost.** In those four cases, the operator must first install the new program on every host.
 
-**Test.** `its_backup_is_restored_to_the_founding_that_the_release_makes_of_it` in `crates/waybill/tests/disks/upgrade/second_level.rs`.
+**Test.** `a_backup_is_restored_to_the_founding_that_its_release_makes_of_it` in `crates/waybill/tests/disks/upgrade/later_levels.rs`.

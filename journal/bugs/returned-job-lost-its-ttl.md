@@ -19,6 +19,6 @@ An older `WATCH` is answered as if the tombstone were forgotten.
 
 **Cost.** Each thinning looks at up to 65,536 receipts and as many listed keys.
 
-**Limit.** For some seconds after a move the receipt is still at the giver. A taker that removes 65,536 keys in that time forgets the end.
+**After a move.** For some seconds the receipt is still at the giver, and a taker that removed 65,536 keys in that time forgot the end. From level 4, *take* names those keys, as many as fit one parcel: `a_returned_job_keeps_its_ttl_after_a_move_and_many_removals`.
 
 **Test.** `an_emptied_key_gets_its_end_back_however_many_other_keys_have_gone`.

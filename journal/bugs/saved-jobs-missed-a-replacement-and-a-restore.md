@@ -10,6 +10,6 @@ If instead the cluster was restored to before the pops, each job was in both.
 **Fix.** A spare hands the jobs to holders, a portion at a time, and deletes the file once the ledgers have them all. A holder on 0.2.0 refuses, and the spare tries again.
 The file has its date. A holder that has been restored since leaves out the pops that are later than the backup. Deleting the file in `restore` would have lost the earlier pops, and all of them after an undo.
 
-**Limits.** The jobs are still listed after a restore of only some shards, or through a holder that was started empty and so has no note of the restore.
+**Limits.** Below level 4, the jobs are still listed after a restore of only some shards, or through a holder that was started empty. From then on [the shard knows](undone-pops-were-listed.md).
 
 **Test.** `crates/waybill/tests/seats/unlisted.rs`.

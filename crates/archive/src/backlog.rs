@@ -5,7 +5,7 @@
 //! Each file is the object that the store is to get. It goes to whichever store the cluster has by then, since another
 //! address may lead to the same objects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -29,28 +29,11 @@ const SEPARATE_PIECES: usize = 32;
 const PREFIX: &str = "spool-";
 const UNFINISHED: &str = "spool-new";
 
-/// Ends the name of a *mark*: an empty file, which says that some store has been known to hold some of the archive.
-const BEGUN: &str = "-begun";
-
-/// Whether this file of a shard's folder is a mark. Those must outlive a restore.
-pub fn is_store_mark(file: &str) -> bool {
-    file.starts_with(PREFIX) && file.ends_with(BEGUN)
-}
-
 /// Frees the disk of a replica that has no archive any more.
 pub fn discard_spool(disk: &dyn Disk) -> std::io::Result<()> {
     let files = disk.list()?;
-    let mut spooled = files.iter().filter(|it| it.starts_with(PREFIX) && !is_store_mark(it));
+    let mut spooled = files.iter().filter(|it| it.starts_with(PREFIX));
     spooled.try_for_each(|file| disk.remove(file))
-}
-
-/// The name of the mark for this store.
-pub fn store_mark(backup: &cluster::Backup) -> String {
-    mark_of(crate::destination(backup))
-}
-
-fn mark_of(destination: u64) -> String {
-    format!("{PREFIX}{destination:016x}{BEGUN}")
 }
 
 pub struct Backlog {
@@ -58,8 +41,8 @@ pub struct Backlog {
     shard: ShardId,
     /// Nobody holds this while they wait for the disk.
     state: Mutex<State>,
-    /// Held during a sync. It has the marks that are on disk.
-    syncing: Mutex<BTreeSet<String>>,
+    /// Held during a sync.
+    syncing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -68,16 +51,8 @@ struct State {
     memory_bytes: usize,
     spooled_bytes: u64,
     needless_files: Vec<String>,
-    marks: BTreeSet<String>,
-    is_beginning_news: bool,
-    room: Room,
-}
-
-/// The spool takes at most `most` bytes, and at most half of what the disk has free beyond `reserve`.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Room {
-    pub most: u64,
-    pub reserve: u64,
+    /// The spool takes at most half of what the disk has free beyond this many bytes.
+    reserve: u64,
 }
 
 struct Piece {
@@ -111,13 +86,11 @@ impl Backlog {
                 let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
                 let piece = Piece { since: None, place: Place::Spool { bytes } };
                 state.insert(Span { from: after, to: through, context }, piece);
-            } else if is_store_mark(&file) {
-                state.marks.insert(file);
             } else {
                 state.needless_files.push(file);
             }
         }
-        Backlog { disk, shard, syncing: state.marks.clone().into(), state: state.into() }
+        Backlog { disk, shard, syncing: Mutex::default(), state: state.into() }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -129,24 +102,13 @@ impl Backlog {
         self.state().pieces.keys().next().map(|it| it.from)
     }
 
-    pub(crate) fn set_room(&self, room: Room) {
-        self.state().room = room;
-    }
-
-    pub(crate) fn note_begun(&self, destination: u64) {
-        let mut state = self.state();
-        state.is_beginning_news |= state.marks.insert(mark_of(destination));
-    }
-
-    /// Whether this disk has ever heard of an upload to this store, or has joined a cluster that already had it.
-    pub(crate) fn has_begun(&self, destination: u64) -> bool {
-        self.state().marks.contains(&mark_of(destination))
+    pub(crate) fn set_reserve(&self, bytes: u64) {
+        self.state().reserve = bytes;
     }
 
     /// Whether a sync has more to do than to spool.
     pub(crate) fn is_untidy(&self) -> bool {
-        let state = self.state();
-        state.is_beginning_news || !state.needless_files.is_empty()
+        !self.state().needless_files.is_empty()
     }
 
     pub(crate) fn push(&self, now: Duration, mut segment: Segment) {
@@ -175,7 +137,6 @@ impl Backlog {
     }
 
     pub(crate) fn drop_archived(&self, known: &Progress) {
-        self.note_begun(known.destination);
         let mut state = self.state();
         let archived = state.pieces.keys().filter(|it| known.has(it.from, it.to));
         Vec::from_iter(archived.copied()).iter().for_each(|it| self.discard(&mut state, it));
@@ -215,18 +176,13 @@ impl Backlog {
 
     /// Makes all that it has durable, and deletes the files that are no longer needed. This waits for the disk.
     pub fn sync(&self) -> io::Result<()> {
-        let mut marks_on_disk = self.syncing.lock().expect("no holder panics");
+        let _syncing = self.syncing.lock().expect("no holder panics");
         let mut state = self.state();
-        let (needless, marks) = (std::mem::take(&mut state.needless_files), state.marks.clone());
+        let needless = std::mem::take(&mut state.needless_files);
         let end = state.pieces.keys().map(|it| it.to).max().unwrap_or_default();
-        state.is_beginning_news = false;
         drop(state);
         // The next start finds any that stay.
         needless.iter().for_each(|file| drop(self.disk.remove(file)));
-        for mark in &marks - &marks_on_disk {
-            self.write(&mark, &[])?;
-            marks_on_disk.insert(mark);
-        }
         while let Some(segments) = self.first_in_memory().filter(|it| it[0].after < end) {
             self.spool(&segments)?;
         }
@@ -242,8 +198,8 @@ impl Backlog {
     fn spool(&self, segments: &[Arc<Segment>]) -> io::Result<()> {
         let (span, object) = log::seal(self.shard, segments);
         let (bytes, free) = (object.len() as u64, self.disk.free_bytes()?);
-        let State { spooled_bytes, room, .. } = *self.state();
-        if spooled_bytes + bytes > room.most.min(free.saturating_sub(room.reserve)) {
+        let State { spooled_bytes, reserve, .. } = *self.state();
+        if spooled_bytes + bytes > free.saturating_sub(reserve) {
             return Err(io::Error::other("the spool is full"));
         }
         self.write(&self.file(&span), &object)?;

@@ -21,8 +21,6 @@ pub struct Job {
     pub(crate) work: Work,
     /// Present if a failure is to be followed by pruning, as of this time. The store may be full.
     pub(crate) prunes_at: Option<Time>,
-    /// Otherwise the store should have the cluster's folder already, and a share without it is not mounted.
-    pub may_create_folder: bool,
 }
 
 pub(crate) enum Work {

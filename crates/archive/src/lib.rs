@@ -5,9 +5,11 @@
 //! archiver   which replica uploads what, and when
 //! backlog    the log that has yet to be uploaded, in memory and on disk
 //! progress   what the replicas tell each other of that
+//! identity   whether a folder is the one that all hosts share
 //! job        carries out one upload
 //! prune      what may be deleted
 //! catalog    the times that a listing of objects covers
+//! restores   the whole restores that the cluster has been through
 //! point      the shards' states at one of those times
 //! snapshot   a state as parts and a manifest
 //! log        segments as an object
@@ -19,12 +21,15 @@
 mod archiver;
 mod backlog;
 mod catalog;
+mod identity;
 mod job;
 mod log;
+mod machines;
 mod name;
 mod point;
 mod progress;
 mod prune;
+mod restores;
 mod seal;
 mod snapshot;
 mod store;
@@ -33,10 +38,13 @@ use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
-pub use backlog::{Backlog, discard_spool, is_store_mark, store_mark};
+pub use backlog::{Backlog, discard_spool};
 pub use catalog::{Catalog, Listed, Span};
+pub use identity::{Identity, Signer};
 pub use job::{Job, Kind, Outcome, Written};
+pub use machines::Machines;
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
+pub use restores::PastRestore;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -57,6 +65,11 @@ pub enum Error {
          the archive"
     )]
     TwoHistories { shard: ShardId, earlier: u64, later: u64 },
+    #[error(
+        "shard {0} was started from disks that were copied amid writes, so its earlier log does not \
+         lead to this time. Choose a time before that copy, or after the shard's next snapshot"
+    )]
+    Forked(ShardId),
     #[error("the archive may get a gap, since this disk cannot keep more of its log: {0}")]
     Spool(std::io::Error),
     #[error("another replica has taken over")]
@@ -90,10 +103,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Absent unless the file names an archive, and `node` hosts the shard.
+    /// Absent unless the file names an archive, and `node` has a full replica of the shard.
     pub fn of(config: &Config, node: NodeId, shard: ShardId) -> Option<Settings> {
-        let (backup, hosts) = (config.backup.clone(), config.hosts(shard));
-        let lane = backup.to.as_ref().and(config.lane_of(shard, node))?;
+        let (backup, hosts) = (config.backup.clone(), config.full_hosts(shard));
+        let lane =
+            backup.to.as_ref().and(config.lane_of(shard, node)).filter(|it| it.0 < hosts.len())?;
         let is_first = |&it: &NodeId| Some(&config.nodes[it].region) == backup.region.as_ref();
         let first = hosts.iter().position(is_first).unwrap_or(0);
         let is_lowest = config.shard_ids().next() == Some(shard);
@@ -102,7 +116,7 @@ impl Settings {
             cluster: config.cluster.clone(),
             shard,
             backup,
-            log_size: config.storage.log_size,
+            log_size: config.storage.least_log_size(),
             rank: ((lane.0 + hosts.len() - first) % hosts.len()) as u32,
             replicas: hosts.len() as u32,
             wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),
@@ -112,8 +126,8 @@ impl Settings {
 }
 
 /// Tells stores apart.
-fn destination(backup: &cluster::Backup) -> u64 {
-    let to = backup.to.as_ref().map(ToString::to_string).unwrap_or_default();
+pub fn destination(backup: &cluster::Backup) -> u64 {
+    let to = backup.address();
     let endpoint = backup.endpoint.as_ref().map_or("", |it| it.as_str());
     xxhash_rust::xxh3::xxh3_64(format!("{endpoint} {to}").as_bytes())
 }

@@ -62,6 +62,11 @@ impl Log {
         })
     }
 
+    /// Whether its first entry is not later than `time`. Damage counts as such an entry, and so comes to light.
+    pub fn has_entry_by(&self, name: &Name, time: Time) -> bool {
+        self.entries(name).next().is_some_and(|it| it.map_or(true, |it| it.time <= time))
+    }
+
     /// What the shard claimed at a time that this object covers.
     pub fn claims_at(&self, name: &Name, time: Time) -> Result<Claims> {
         let mut claims = self.claims.clone();

@@ -10,12 +10,15 @@
 //! planner   which of them leave their shards, and where they go
 //! ```
 
+mod copies;
 mod planner;
 mod unit;
 
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
+pub use copies::plan_keeping_copies;
+
 use cluster::{ShardId, SlotSet};
 
 /// A plan fills no shard beyond this share of its memory, since data also grows while it moves.

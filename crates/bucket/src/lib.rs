@@ -1,12 +1,12 @@
 //! Whole objects in a folder or an S3 store, through blocking calls.
 //!
-//! It uses no ranged, conditional or multipart request, since stores differ most in those.
+//! It uses no conditional or multipart request, since stores differ most in those. A ranged one only resumes a download
+//! that has broken off.
 
 mod keys;
 
 use std::collections::BTreeSet;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
@@ -16,10 +16,17 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use keys::Keys;
+
+/// How long a request is repeated while the store says that it is overloaded.
+pub const THROTTLING_PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
+/// How many folders [`Bucket::list_all`] lists at once.
+const LISTINGS_AT_ONCE: usize = 16;
 
 /// How to reach a store.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,16 +36,14 @@ pub struct Access {
     pub credentials: Option<StoreCredentials>,
 }
 
-fn create_private(path: &std::path::Path) -> Result<()> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.with_context(|| format!("cannot create {}", path.display()))
-}
-
-fn check_mounted(folder: &std::path::Path) -> Result<()> {
-    folder.metadata().map(drop).with_context(|| {
-        let folder = folder.display();
+/// `landmark` is the cluster's folder in the `store`, or an object in that.
+fn check_mounted((store, landmark): &(std::path::PathBuf, String)) -> Result<()> {
+    store.join(landmark).metadata().map(drop).with_context(|| {
+        let folder = store.join(landmark.split('/').next().unwrap_or_default());
         format!(
-            "cannot find {folder}. Mount its share, or create that folder to begin the archive anew"
+            "cannot find the archive in {}. Mount its share, or create that folder to begin the \
+             archive anew",
+            folder.display()
         )
     })
 }
@@ -57,17 +62,15 @@ impl Access {
         }
     }
 
-    /// Opens it for a cluster to write to. The cluster's own folder is private, even where its parent is not.
+    /// Opens it for a cluster to write to.
     ///
-    /// A share that is not mounted looks like an empty folder. So nothing is written while the cluster's is missing.
-    pub fn open_for(&self, cluster: &str, may_create: bool) -> Result<Bucket> {
+    /// A share that is not mounted looks like an empty folder. So nothing is written while it lacks the `landmark`, which
+    /// is the cluster's folder or an object in that.
+    pub fn open_for(&self, landmark: &str) -> Result<Bucket> {
         let StoreUrl::Folder(path) = &self.url else { return self.open() };
-        let own = path.join(cluster);
-        if may_create {
-            create_private(&own)?;
-        }
-        check_mounted(&own)?;
-        Ok(Bucket { own_folder: Some(own), ..self.open()? })
+        let landmark = (path.clone(), landmark.into());
+        check_mounted(&landmark)?;
+        Ok(Bucket { landmark: Some(landmark), ..self.open()? })
     }
 
     pub fn open(&self) -> Result<Bucket> {
@@ -84,14 +87,14 @@ impl Access {
                     reason = "ring lacks post-quantum algorithms, here as between nodes"
                 )]
                 let _ = rustls::crypto::ring::default_provider().install_default();
-                // A caller that can wait tries again by itself, and meanwhile says what is wrong.
+                // A store that is out of reach is reported at once. `Bucket::run` waits for one that throttles.
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
                 let store = self.s3()?.with_bucket_name(bucket).with_retry(retry).build();
                 Box::new(PrefixStore::new(store.map_err(explain)?, Path::parse(prefix)?))
             }
         };
         let runtime = Builder::new_current_thread().thread_name("bucket").enable_all().build()?;
-        Ok(Bucket { store, runtime, own_folder: None })
+        Ok(Bucket { store, runtime, landmark: None, patience: THROTTLING_PATIENCE })
     }
 
     fn s3(&self) -> Result<AmazonS3Builder> {
@@ -129,41 +132,80 @@ pub struct Bucket {
     store: Box<dyn ObjectStore>,
     runtime: Runtime,
     /// See [`Access::open_for`].
-    own_folder: Option<std::path::PathBuf>,
+    landmark: Option<(std::path::PathBuf, String)>,
+    /// How long a request that is throttled is repeated.
+    patience: Duration,
 }
 
 impl Bucket {
+    /// For a caller that tries again by itself, and meanwhile says what is wrong.
+    pub fn with_patience(self, patience: Duration) -> Bucket {
+        Bucket { patience, ..self }
+    }
+
     /// The object appears whole or not at all, and is durable when this returns.
     pub fn put(&self, name: &str, contents: Bytes) -> Result<()> {
-        self.own_folder.as_deref().map_or(Ok(()), check_mounted)?;
-        self.run(self.store.put(&Path::parse(name)?, contents.into())).map(drop)
+        self.landmark.as_ref().map_or(Ok(()), check_mounted)?;
+        let path = Path::parse(name)?;
+        self.run(async || self.store.put(&path, contents.clone().into()).await).map(drop)
     }
 
     pub fn get(&self, name: &str) -> Result<Bytes> {
         let path = Path::parse(name)?;
-        self.run(async { self.store.get(&path).await?.bytes().await })
+        self.run(async || self.store.get(&path).await?.bytes().await)
     }
 
     /// The name and size of every object under a folder, at any depth.
     pub fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
-        let folder = Path::parse(folder)?;
-        self.run(async {
-            let objects = self.store.list(Some(&folder));
-            objects.map_ok(|it| (it.location.into(), it.size)).try_collect().await
-        })
+        let (folder, mut found) = (Path::parse(folder)?, Vec::<ObjectMeta>::new());
+        // A listing of many pages goes on from where it was throttled, and each part of it gets the whole patience.
+        while !self.run(async || {
+            let mut rest = match found.last() {
+                Some(last) => self.store.list_with_offset(Some(&folder), &last.location),
+                None => self.store.list(Some(&folder)),
+            };
+            let before = found.len();
+            loop {
+                match rest.try_next().await {
+                    Ok(Some(object)) => found.push(object),
+                    Ok(None) => return Ok(true),
+                    Err(error) if is_throttling(&error) && found.len() > before => {
+                        return Ok(false);
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        })? {}
+        Ok(found.into_iter().map(name_and_size).collect())
+    }
+
+    /// Every object in the store. The pages of one listing come one after another, so this lists the folders at the
+    /// second level side by side. In an archive those are the shards'.
+    pub fn list_all(&self) -> Result<Vec<(String, u64)>> {
+        let step =
+            |folder: &Path| self.run(async || self.store.list_with_delimiter(Some(folder)).await);
+        let top = step(&Path::default())?;
+        let (mut objects, mut folders) = (top.objects, Vec::new());
+        for found in side_by_side(&top.common_prefixes, step)? {
+            objects.extend(found.objects);
+            folders.extend(found.common_prefixes);
+        }
+        let deeper = side_by_side(&folders, |it| self.list(it.as_ref()))?.into_iter().flatten();
+        Ok(objects.into_iter().map(name_and_size).chain(deeper).collect())
     }
 
     /// The folders directly in a folder, each by the last part of its name.
     pub fn folders(&self, folder: &str) -> Result<BTreeSet<String>> {
-        let found = self.run(self.store.list_with_delimiter(Some(&Path::parse(folder)?)))?;
+        let folder = Path::parse(folder)?;
+        let found = self.run(async || self.store.list_with_delimiter(Some(&folder)).await)?;
         Ok(found.common_prefixes.iter().filter_map(|it| it.filename().map(String::from)).collect())
     }
 
     /// Passes over those that are gone already.
     pub fn delete(&self, names: &[String]) -> Result<()> {
-        let paths = Vec::from_iter(names.iter().map(|it| Ok(Path::parse(it)?)));
-        self.run(async {
-            let mut results = self.store.delete_stream(stream::iter(paths).boxed());
+        let paths = names.iter().map(Path::parse).collect::<Result<Vec<_>, _>>()?;
+        self.run(async || {
+            let mut results = self.store.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
             while let Some(result) = results.next().await {
                 if !matches!(result, Err(Error::NotFound { .. })) {
                     result?;
@@ -173,9 +215,41 @@ impl Bucket {
         })
     }
 
-    fn run<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T> {
-        self.runtime.block_on(request).map_err(explain)
+    fn run<T>(&self, mut request: impl AsyncFnMut() -> Result<T, Error>) -> Result<T> {
+        let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        loop {
+            match self.runtime.block_on(request()) {
+                Err(error) if is_throttling(&error) && began.elapsed() < self.patience => {
+                    std::thread::sleep(backoff);
+                    backoff = LONGEST_BACKOFF.min(2 * backoff);
+                }
+                outcome => return outcome.map_err(explain),
+            }
+        }
     }
+}
+
+fn name_and_size(object: ObjectMeta) -> (String, u64) {
+    (object.location.into(), object.size)
+}
+
+fn side_by_side<T: Send>(
+    folders: &[Path],
+    list: impl Fn(&Path) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let shares = folders.chunks(folders.len().div_ceil(LISTINGS_AT_ONCE).max(1));
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(shares.map(|it| scope.spawn(|| Vec::from_iter(it.iter().map(&list)))));
+        threads.into_iter().flat_map(|it| it.join().expect("a listing does not panic")).collect()
+    })
+}
+
+/// Whether the store has answered, and asks for the request again later. `object_store` gives the status only as text.
+fn is_throttling(error: &Error) -> bool {
+    let text = error.to_string();
+    let has_status = |status| text.contains(&format!("status code: {status}"));
+    [429, 500, 502, 503, 504].into_iter().any(has_status) || text.contains("(code: SlowDown)")
 }
 
 /// The root of a failure, in one line. A store's whole answer may quote the request's credentials.
@@ -188,5 +262,77 @@ fn explain(error: Error) -> anyhow::Error {
     match field("Code") {
         Some(code) => anyhow!("the store says {code}: {}", field("Message").unwrap_or_default()),
         None => anyhow!("{}", cause.lines().next().unwrap_or_default()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// A store on loopback. `answer` gets the number and the first line of each request, and gives a status and a body.
+    fn serve(answer: impl Fn(usize, &str) -> (u16, String) + Send + 'static) -> Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for (count, mut stream) in listener.incoming().map(Result::unwrap).enumerate() {
+                let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let (status, body) = answer(count, &head[0]);
+                let length = body.len();
+                let reply = format!(
+                    "HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+                );
+                stream.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        let keys = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&keys, "AWS_ACCESS_KEY_ID=made\nAWS_SECRET_ACCESS_KEY=up\n").unwrap();
+        let access = Access {
+            url: "s3://bucket/prefix".parse().unwrap(),
+            endpoint: Some(endpoint.parse().unwrap()),
+            credentials: Some(StoreCredentials::File(keys.path().into())),
+        };
+        access.open().unwrap()
+    }
+
+    #[test]
+    fn a_store_that_throttles_is_waited_for_and_one_that_denies_is_not() {
+        let refusing =
+            |status| serve(move |count, _| (if count < 5 { status } else { 200 }, "hi".into()));
+        assert_eq!(refusing(503).get("object").unwrap(), "hi");
+        assert_eq!(refusing(429).get("object").unwrap(), "hi");
+        assert!(refusing(403).get("object").is_err());
+        assert!(refusing(503).with_patience(Duration::ZERO).get("object").is_err());
+    }
+
+    #[test]
+    fn a_listing_goes_on_from_the_page_that_was_throttled() {
+        let page = |key: &str, more: &str| {
+            let date = "<LastModified>2027-01-01T00:00:00Z</LastModified>";
+            let row = format!("<Contents><Key>prefix/{key}</Key><Size>1</Size>{date}</Contents>");
+            (200, format!("<ListBucketResult>{row}{more}</ListBucketResult>"))
+        };
+        let bucket = serve(move |count, request| match count {
+            0 => page("a", "<NextContinuationToken>next</NextContinuationToken>"),
+            _ if request.contains("start-after=prefix%2Fa") => page("b", ""),
+            _ => (503, String::new()),
+        });
+        assert_eq!(bucket.list("").unwrap(), [("a".into(), 1), ("b".into(), 1)]);
+    }
+
+    #[test]
+    fn a_listing_by_folders_has_the_objects_at_every_depth() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = StoreUrl::Folder(folder.path().into());
+        let bucket = Access { url, endpoint: None, credentials: None }.open().unwrap();
+        let deep = (0..40).map(|it| format!("c/shard-{it}/log/object"));
+        let names = BTreeSet::from_iter(deep.chain(["a", "c/b", "c/d/e"].map(String::from)));
+        names.iter().for_each(|it| bucket.put(it, Bytes::new()).unwrap());
+        let mut listed = Vec::from_iter(bucket.list_all().unwrap().into_iter().map(|it| it.0));
+        listed.sort();
+        assert_eq!(listed, Vec::from_iter(names));
     }
 }

@@ -40,6 +40,8 @@ pub struct Local {
     pub program: PathBuf,
     pub seed: u64,
     pub shards: usize,
+    /// The cluster has a fifth voter that keeps only the log.
+    pub log_only: bool,
     pub port: Option<u16>,
     pub rtt: RoundTrips,
     pub wan: Wan,
@@ -129,8 +131,13 @@ impl Local {
 
     /// Leaves out the faults that this machine cannot make, and says so.
     fn prepare_faults(&self, recorder: &Recorder) -> (Vec<Kind>, Option<Shim>) {
-        let usual =
-            || if self.redis.is_some() { vec![Kind::Failover] } else { Kind::for_waybill() };
+        let usual = || {
+            if self.redis.is_some() {
+                vec![Kind::Failover]
+            } else {
+                Kind::for_waybill(self.log_only)
+            }
+        };
         let mut kinds = self.faults.clone().unwrap_or_else(usual);
         let mut skip = |is_skipped: &dyn Fn(Kind) -> bool, why: String| {
             let skipped: Vec<_> =
@@ -146,15 +153,19 @@ impl Local {
             return (kinds, None);
         }
         skip(&|kind| kind == Kind::Failover, "Waybill has no primary".into());
+        if !self.log_only {
+            skip(&Kind::needs_log_only, "there is no log-only node".into());
+        }
         if self.flushes {
             skip(&|kind| kind == Kind::MemoryLimit, "FLUSHALL would take its ballast".into());
         }
         if Command::new("taskset").arg("--version").output().is_err() {
             skip(&|kind| kind == Kind::Starve, "there is no taskset".into());
         }
-        let in_region = |region| (0..self.shards).map(move |shard| format!("{region}-{shard}"));
-        let nodes: Vec<String> = REGIONS.into_iter().flat_map(in_region).collect();
-        let shim = Shim::build(&self.dir.join("shim"), &self.program, &nodes);
+        if self.wan.packets {
+            skip(&|kind| kind == Kind::StrandNode, "a tunnel cannot tell nodes apart".into());
+        }
+        let shim = Shim::build(&self.dir.join("shim"), &self.program);
         if let Err(error) = &shim {
             skip(&Kind::needs_shim, format!("cannot build the disk and clock shim: {error:#}"));
         }
@@ -163,7 +174,7 @@ impl Local {
 
     fn cluster_options(&self, shards: usize, shim: Option<&Shim>) -> Result<Options> {
         let mut options = Options::new(self.dir.join("cluster"), &self.program);
-        options.shards = Some(shards);
+        (options.shards, options.log_only) = (Some(shards), self.log_only);
         options.port = Some(self.port.map_or_else(|| free_ports(shards), Ok)?);
         (options.rtt, options.wan) = (self.rtt, self.wan);
         options.interrupt = self.interrupt.clone();
@@ -175,6 +186,8 @@ impl Local {
             let is_set = |name: &str| self.settings.iter().any(|line| line.contains(name));
             let small = self.small_limits().into_iter().filter(|(name, _)| !is_set(name));
             settings.extend(small.map(|(name, value)| format!("{name} = \"{value}\"")));
+            // The checker's load is too light to start more gateways by itself.
+            settings.extend((!is_set("tuning.gateways")).then(|| "tuning.gateways = 3".into()));
         }
         options.settings = settings.join("\n") + "\n";
         Ok(options)

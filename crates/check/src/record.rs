@@ -103,6 +103,9 @@ pub struct Holdup {
 /// The first word of the reply to `UNSUBSCRIBE`.
 pub const UNSUBSCRIBED: &str = "unsubscribe";
 
+/// Stands in place of that reply if the subscriber gave up on a connection that was still open.
+pub const TIMED_OUT: &str = "timeout";
+
 /// All that happened to a few keys which nothing else uses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Story {
@@ -206,6 +209,9 @@ pub struct Window {
     pub isolated: Vec<String>,
     /// Those regions still heard the others.
     pub is_outbound: bool,
+    /// The cluster had a fifth voter, in a region with no clients.
+    #[serde(default)]
+    pub has_log_only: bool,
     pub wrong_clocks: Option<WrongClocks>,
     /// What the injector saw meanwhile.
     pub remark: String,

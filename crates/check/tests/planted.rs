@@ -67,8 +67,13 @@ fn entry(line: &str) -> Entry {
             };
             Entry::Story(Story { plot, batches: Vec::new() })
         }
-        "stop" | "overload" | "full-disk" | "clock-all" | "freeze" | "suspend" => {
+        "stop" | "slow-links" | "slow-disk" | "overload" | "full-disk" | "clock-all" | "freeze"
+        | "suspend" => {
             Entry::Fault(Window { kind: first.into(), nodes: vec![rest.into()], ..window() })
+        }
+        "kill" => {
+            let (nodes, shard) = (vec![format!("west-{rest}")], rest.parse().ok());
+            Entry::Fault(Window { kind: first.into(), nodes, shard, ..window() })
         }
         "holdup" => {
             let ((from, until), (node, millis)) = (span(second), rest.split_once(' ').unwrap());
@@ -585,6 +590,11 @@ fn a_message_that_is_missed_repeated_refused_or_out_of_order() {
     plant("1", "[a z<| unsubscribe>]", "stop 4-9 east \n stop 4-9 west");
     plant("1", "[a z]", "stop 4-9 east \n stop 4-9 <west|east>");
     plant("1", "[a z]", "stop 4-9 east \n stop <4-9|0-1> west");
+    plant("1", "[a z<| timeout>]", "stop 4-9 east \n stop 4-9 west");
+    plant("1", "[a z]", "stop 4-9 east \n <stop|slow-disk> 4-9 west");
+    plant("1", "[a <b |>z]", "slow-links 4-9 east \n slow-disk 4-9 west");
+    // The channel is in the first shard.
+    plant("1", "[a z]", "stop 4-9 east \n kill 4-9 <0|1>");
 }
 
 #[test]
@@ -748,6 +758,24 @@ fn a_failure_gives_the_writes_behind_it_no_more_time() {
     plant("INCR {a}counter = -TRYAGAIN", "<1500|1501>");
     plant("INCR {a}counter = <1|-TRYAGAIN>", "2800");
     plant("<BLPOP {a}queue 1|LPOP {a}queue> = -UNKNOWN", "2800");
+}
+
+#[test]
+fn a_write_takes_turns_only_while_it_has_a_rival() {
+    let plant = |story: &str| plant(&[AnswerTime], &format!("story across - \n {story}"));
+    let write = "MSET a x b x = -TRYAGAIN";
+    plant(&format!("1 0-<1500|1501> {write}"));
+    plant(&format!("1 0-<3200|3201> {write} \n 2 0-1000 DEL b c = 0"));
+    plant(&format!("1 1000-<2700|2701> {write} \n 1 0-500 DEL b c = 0"));
+    plant(&format!("1 0-3000 {write} \n 2 <1500|1501>-2500 DEL b c = 0"));
+    plant(&format!("1 0-3000 {write} \n 2 0-1000 <DEL b c = 0|DEL c d = 0>"));
+    plant(&format!("1 0-3000 {write} \n 2 0-1000 <DEL b c = 0|DEL b = 0>"));
+    plant(&format!("1 0-3000 {write} \n 2 0-1000 <DEL b c = 0|MGET b c = [nil nil]>"));
+    plant(&format!("1 0-<10100|10101> {write} \n 2 0-10000 DEL b c = 0"));
+    // Its node's holdups count only in the stretch that is too long.
+    plant(&format!(
+        "1 0-4000 {write} \n 2 0-1000 DEL b c = 0 \n holdup <1700-2500|0-800> east 800"
+    ));
 }
 
 #[test]

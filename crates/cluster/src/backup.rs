@@ -56,6 +56,11 @@ impl Default for Backup {
 }
 
 impl Backup {
+    /// `to` in its one spelling, or else the empty string.
+    pub fn address(&self) -> String {
+        self.to.as_ref().map(ToString::to_string).unwrap_or_default()
+    }
+
     /// Makes a relative path start at the cluster file's folder.
     pub(crate) fn anchor(&mut self, folder: &Path) {
         if let Some(StoreCredentials::File(path)) = &mut self.credentials {

@@ -28,6 +28,7 @@ pub struct Home {
 /// All the nodes of a region derive the same nodes and homes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Directory {
+    pub region: String,
     pub nodes: Vec<Listing>,
     /// The position of the node whose directory this is.
     pub me: usize,
@@ -75,7 +76,7 @@ impl Config {
         let listed = Vec::from_iter(self.node_ids().filter(is_listed));
         let position = |node| listed.binary_search(&node).ok();
         let home_of = |shard: ShardId| {
-            let hosts = Lane::all(REPLICAS_MAX).zip(self.hosts(shard));
+            let hosts = Lane::all(REPLICAS_MAX).zip(self.full_hosts(shard));
             let candidates =
                 hosts.filter_map(|(lane, &it)| Some(Home { node: position(it)?, lane }));
             let candidates = Vec::from_iter(candidates);
@@ -89,10 +90,11 @@ impl Config {
             Some(Listing { name, address, marker })
         };
         Some(Directory {
+            region: self.nodes[me].region.clone(),
             me: position(me)?,
             nodes: listed.iter().filter_map(listing).collect(),
             homes: ShardId::all(self.hosts.len()).map(home_of).collect(),
-            hosted: self.nodes[me].shards.clone(),
+            hosted: self.nodes[me].full_shards().to_vec(),
         })
     }
 }

@@ -227,6 +227,11 @@ impl Config {
         self.dial.get(region).and_then(|table| table.get(&to.name)).unwrap_or(&to.peer)
     }
 
+    /// The peer addresses in the `[[node]]` tables, whoever holds their seats.
+    pub fn table_peers(&self) -> impl Iterator<Item = &Address> {
+        self.first_holders().filter(|it| !it.is_removed()).map(|it| &it.peer)
+    }
+
     fn first_holders(&self) -> impl Iterator<Item = &Node> {
         let seats = NodeId::all(self.nodes.len());
         seats.map(|seat| self.handed.get(&seat).map_or(&self.nodes[seat], |it| &it.first))

@@ -55,6 +55,10 @@ impl Holds {
         Holds { usual: hold, by_user: BTreeMap::new() }
     }
 
+    pub fn longest(&self) -> Duration {
+        self.by_user.values().copied().fold(self.usual, Duration::max)
+    }
+
     pub fn of(&self, user: &[u8]) -> Duration {
         self.by_user.get(user).copied().unwrap_or(self.usual)
     }

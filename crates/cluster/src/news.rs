@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 
-use crate::{Config, Contact, Holder, Holders, NodeId, Spare};
+use crate::{Config, Contact, Holder, Holders, NodeId, Spare, StoreId};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct News {
@@ -60,12 +60,15 @@ pub struct Edition {
     /// This copy has come from a machine with no seat, directly or not. So it may be one that a restore has left behind.
     #[prost(bool, tag = "5")]
     pub is_from_spare: bool,
-    /// Every revision from this one on has had the same `backup.to`. Release 0.2.0 leaves it out.
+    /// Release 0.2.1 wrote this in place of `stores`. Every revision from this one on has had the same `backup.to`.
     #[prost(uint32, optional, tag = "6")]
     pub store_since: Option<u32>,
-    /// A restore has put one host's `[backup]` into it. It yields to the file as that was applied, if another host has it.
+    /// A restore has made it. It yields to an applied file of the same revision and time.
     #[prost(bool, tag = "7")]
-    pub has_hosts_store: bool,
+    pub is_planned: bool,
+    /// Every store that the cluster has had, by which a restore tells a stale file from an edited one.
+    #[prost(fixed32, repeated, tag = "8")]
+    pub stores: Vec<StoreId>,
 }
 
 /// Of two editions, the one of the higher rank is in force.
@@ -75,7 +78,7 @@ pub struct EditionRank {
     revision: u32,
     #[prost(fixed64, tag = "2")]
     time: u64,
-    /// Below zero for [`Edition::has_hosts_store`].
+    /// Below zero for [`Edition::is_planned`].
     #[prost(sint32, tag = "4")]
     standing: i32,
     #[prost(fixed32, tag = "3")]
@@ -94,7 +97,7 @@ pub struct Joined {
 impl Edition {
     pub fn rank(&self) -> EditionRank {
         let checksum = crc32fast::hash(self.text.as_bytes());
-        let standing = -i32::from(self.has_hosts_store);
+        let standing = -i32::from(self.is_planned);
         EditionRank { revision: self.revision, time: self.time, standing, checksum }
     }
 }
@@ -247,6 +250,16 @@ impl Config {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_hosts_missing_store_yields_to_the_file_as_it_was_applied() {
+        for share in 0..20 {
+            let applied =
+                Edition { revision: 2, time: 9, text: share.to_string(), ..Edition::default() };
+            let planned = Edition { text: "none".into(), is_planned: true, ..applied.clone() };
+            assert!(planned.rank() < applied.rank());
+        }
+    }
 
     #[test]
     fn a_restoration_voids_only_the_editions_that_it_has_left_behind() {

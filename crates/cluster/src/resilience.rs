@@ -14,6 +14,7 @@ pub struct Resilience {
     spare_regions: usize,
     pub replicas: usize,
     regions: usize,
+    has_log_only: bool,
 }
 
 impl Config {
@@ -21,7 +22,11 @@ impl Config {
         let mut regions =
             Vec::from_iter(self.hosts(shard).iter().map(|&it| &self.nodes[it].region));
         regions.sort();
-        Resilience::new(regions.chunk_by(|a, b| a == b).map(<[_]>::len).collect())
+        let by_region = regions.chunk_by(|a, b| a == b).map(<[_]>::len).collect();
+        Resilience {
+            has_log_only: self.log_only_host(shard).is_some(),
+            ..Resilience::new(by_region)
+        }
     }
 
     /// The resilience of the weakest shard.
@@ -42,14 +47,20 @@ impl Resilience {
             lost <= spare_replicas
         });
         let spare_regions = survived.count();
-        Resilience { spare_replicas, spare_regions, replicas, regions: replicas_by_region.len() }
+        Resilience {
+            spare_replicas,
+            spare_regions,
+            replicas,
+            regions: replicas_by_region.len(),
+            has_log_only: false,
+        }
     }
 }
 
 /// One sentence on each line.
 impl fmt::Display for Resilience {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Resilience { spare_replicas, spare_regions, replicas, regions } = *self;
+        let Resilience { spare_replicas, spare_regions, replicas, regions, has_log_only } = *self;
         if replicas == 1 {
             return write!(
                 f,
@@ -57,7 +68,9 @@ impl fmt::Display for Resilience {
             );
         }
         let plural = |count| if count == 1 { "" } else { "s" };
-        write!(f, "{replicas} copies in {regions} region{}: ", plural(regions))?;
+        let (copies, log) =
+            if has_log_only { (replicas - 1, " and a log") } else { (replicas, "") };
+        write!(f, "{copies} copies{log} in {regions} region{}: ", plural(regions))?;
         match (spare_replicas, spare_regions) {
             (0, _) => write!(f, "survives one lost disk, but writes stop while either is down.")?,
             (down, 0) => write!(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use toml::de::DeTable;
 
-use crate::{Config, NODES_MAX, Node, NodeId, REPLICAS_MAX, SLOTS, ShardId};
+use crate::{CommitRule, Config, NODES_MAX, Node, NodeId, REPLICAS_MAX, SLOTS, ShardId};
 
 /// The highest `max_request`. A transaction and its watched keys may each be this large, and together
 /// they must fit one frame between nodes, which holds 1 GiB.
@@ -55,11 +55,13 @@ pub(crate) fn check(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
         return Err(Mistake::in_node(NODES_MAX, "name", message));
     }
     check_nodes(config)?;
+    crate::gateways::check(config)?;
     crate::fleet::check(config)?;
     check_routes(config)?;
     check_settings(config)?;
     crate::security::check(config)?;
     crate::cache::check(config)?;
+    crate::caps::check(config)?;
     crate::backup::check(config)?;
     crate::holds::check(config)?;
     crate::patience::check(config)?;
@@ -180,6 +182,10 @@ fn place_shards(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
             nodes.push(NodeId(index));
         }
     }
+    for (&shard, nodes) in &mut hosts {
+        nodes.sort_by_key(|&it| config.nodes[it].log_only);
+        check_log_only(config, shard, nodes)?;
+    }
     for &shard in &config.removed_shards {
         if let Some(node) = hosts.entry(shard).or_default().first() {
             let message = format!("shard {shard} is in `removed_shards`; take it off this list");
@@ -199,6 +205,34 @@ fn place_shards(config: &Config) -> Result<Vec<Vec<NodeId>>, Mistake> {
         }
     }
     Ok(hosts.into_values().collect())
+}
+
+/// With four full replicas, every majority has two that can serve, and the shard needs no other quorums than those of five.
+fn check_log_only(config: &Config, shard: ShardId, hosts: &[NodeId]) -> Result<(), Mistake> {
+    let (full, log_only) = hosts.split_at(hosts.partition_point(|&it| !config.nodes[it].log_only));
+    let Some(&last) = log_only.last() else { return Ok(()) };
+    let region = &config.nodes[last].region;
+    let (key, message) = if full.len() != REPLICAS_MAX - 1 {
+        let count = full.len();
+        (
+            "shards",
+            format!(
+                "a log-only replica needs four full ones, and shard {shard} has {count}; take that off this list"
+            ),
+        )
+    } else if full.iter().any(|&it| config.nodes[it].region == *region) {
+        (
+            "region",
+            format!(
+                "shard {shard} has a full replica in {region}, and would lose two voters with it; put this node in a fifth region"
+            ),
+        )
+    } else if config.tuning.commit == CommitRule::Nearest {
+        ("log_only", "two disks of five do not meet every majority; take commit = \"nearest\" out of [tuning]".into())
+    } else {
+        return Ok(());
+    };
+    Err(Mistake::in_node(last.0, key, message))
 }
 
 /// `shards` includes those that have been removed.

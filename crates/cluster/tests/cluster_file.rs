@@ -175,3 +175,39 @@ fn a_revision_may_only_add_and_remove() {
         assert!(why.contains(advice), "{why}");
     }
 }
+
+#[test]
+fn a_log_only_node_is_the_last_of_five_and_can_only_be_added() {
+    let node = |name: &str, region: &str, rest: &str| {
+        format!(
+            "[[node]]\nname = '{name}'\nregion = '{region}'\nclient = '{name}:1'\npeer = '{name}:2'\n\
+             data = 'd'\nshards = [0]\n{rest}\n"
+        )
+    };
+    let file = |revision: u32, tables: &[&str]| {
+        let head = format!("cluster = 'c'\nrevision = {revision}\nfounding_shards = 1\n");
+        Config::parse(&(head + &tables.concat())).map_err(|why| why.to_string())
+    };
+    let [a, b, c, d, e] = ["a", "b", "c", "d", "e"].map(|it| node(it, it, ""));
+    let (four, fifth) = (&[&*a, &b, &c, &d].concat(), &node("e", "e", "log_only = true"));
+
+    let first = file(1, &[fifth, four]).unwrap();
+    assert_eq!(first.hosts(ShardId(0)), [1, 2, 3, 4, 0].map(NodeId));
+    assert_eq!(first.full_hosts(ShardId(0)), [1, 2, 3, 4].map(NodeId));
+    for (tables, advice) in [
+        (&[&*a, &b, &c, fifth][..], "needs four full ones"),
+        (&[&a, &b, &c, &node("d", "d", "log_only = true"), fifth], "needs four full ones"),
+        (&[four, &node("e", "a", "log_only = true")], "in a fifth region"),
+        (&[four, fifth, "[tuning]\ncommit = 'nearest'"], "take commit = \"nearest\" out"),
+    ] {
+        let why = file(1, tables).unwrap_err();
+        assert!(why.contains(advice), "{why}");
+    }
+
+    let follows = |new: &[&str], old: &[&str]| file(2, new)?.check_follows(&file(1, old)?);
+    assert_eq!(follows(&[four, fifth], &[four]), Ok(()));
+    assert!(follows(&[four, &e], &[four]).unwrap_err().contains("cannot change"));
+    assert!(follows(&[four, &e], &[four, fifth]).unwrap_err().contains("`log_only` of e"));
+    let idle = fifth.replace("[0]", "[]");
+    assert!(follows(&[four, &idle], &[four, fifth]).unwrap_err().contains("cannot change"));
+}

@@ -148,7 +148,13 @@ impl Replicas {
             }
             Request::Read(read) => {
                 let (stamp, valid_until, reply) = (Time::ZERO, Time::MAX, reply_to_op(read.op));
-                Response::Answer(Answer { id: read.id, stamp, valid_until, reply: reply.into() })
+                Response::Answer(Answer {
+                    id: read.id,
+                    stamp,
+                    valid_until,
+                    reply: reply.into(),
+                    work: 0,
+                })
             }
             Request::Submit(submit) => return self.commit(now, replica, *submit),
             _ => return,

@@ -25,6 +25,8 @@ pub const COPY_LIFE: Duration = ANSWER_WITHIN.checked_div(2).unwrap();
 
 /// The widest RTT for which the times of commits are chosen.
 const RTT: Duration = Duration::from_millis(150);
+/// Beyond this one, a hand-over and the three commits of a request across shards no longer fit in the time for an answer.
+pub const FAR_RTT: Duration = RTT.saturating_add(RTT.checked_div(3).unwrap());
 /// An upload needs all the time that it can get, and its fragments have just shown that commits work.
 pub const LAST_COMMIT_OF_UPLOAD: Duration = RTT.saturating_add(SLACK);
 /// A write is refused if it has less time than this left to commit, because it would probably end as

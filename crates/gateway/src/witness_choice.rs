@@ -9,6 +9,9 @@ use crate::event::ReplicaId;
 
 /// The most witnesses that a node has at each distance.
 const WITNESSES_MAX: usize = 6;
+/// A node with fewer neighbours spaces no packets out. That would save it about half of them on a slow network, but has been
+/// tried only in larger regions. See journal/slow-regions.md for when to lower this.
+const SPACED_FROM_NEIGHBOURS: usize = 3;
 
 /// Who could vouch for this node's clock. With nobody, answers rest on that clock alone.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +63,17 @@ pub struct WitnessChoice {
 }
 
 impl Witnessing {
+    /// The shards whose nearest replicas are on other nodes of this region, if it is large enough for packets to be spaced out.
+    pub fn spaced_shards(&self) -> Vec<ShardId> {
+        let nearest =
+            self.candidates.chunk_by(|a, b| a.replica.shard == b.replica.shard).map(|it| it[0]);
+        let near =
+            Vec::from_iter(nearest.filter(|it| it.node.is_some() && it.distance != Distance::Far));
+        let is_large =
+            BTreeSet::from_iter(near.iter().map(|it| it.node)).len() >= SPACED_FROM_NEIGHBOURS;
+        near.iter().filter(|_| is_large).map(|it| it.replica.shard).collect()
+    }
+
     /// In a cluster of two, a node that is frozen or down is no minority, so there are no witnesses.
     pub fn choose(&self, standing: impl Fn(ShardId) -> ShardStanding) -> WitnessChoice {
         let (mut others, mut nodes) = (self.candidates.clone(), BTreeSet::from([None]));

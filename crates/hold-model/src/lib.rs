@@ -3,6 +3,10 @@
 //! Events come in the order of their order times. Any op may be lost, late or repeated, and a gateway may die at any
 //! point, since nothing has to happen. Each write adds a bit to a key's value, and `truth` has the values that
 //! one serial order gives. The floors that keep each step above the one before are taken for granted.
+//!
+//! That is the route by holds. [`intents`] models the route that takes one commit.
+
+pub mod intents;
 
 use std::collections::HashSet;
 

@@ -1,7 +1,9 @@
 //! The list of changed keys. A [`Writer`](crate::access::Writer) and the sweep make it, so no command has to.
 
+use crate::value::StreamId;
 use bytes::Bytes;
 use cluster::Database;
+use smallvec::SmallVec;
 
 use crate::value::{Entry, Kind, end_of};
 
@@ -76,11 +78,6 @@ impl How {
             How::FieldsExpired { .. } => false,
         }
     }
-
-    /// Whether the key is a stream that may have entries which it did not have.
-    pub fn may_give_entry(self) -> bool {
-        matches!(self, How::Appended | How::Stored { kind: Kind::Stream, .. })
-    }
 }
 
 /// The changes in the order in which they were made. Listing one copies its key, so by default it has only those that
@@ -90,6 +87,8 @@ pub struct Changes {
     list: Vec<ChangedKey>,
     /// The consumer groups that have changed, each after the qualified key of its stream.
     groups: Vec<(Bytes, Bytes)>,
+    /// The streams whose last id has changed, each with the id that it had.
+    appends: Vec<(Bytes, StreamId)>,
     has_every_change: bool,
     /// How many have had their notifications.
     told: usize,
@@ -116,6 +115,23 @@ impl Changes {
     pub(crate) fn note_group(&mut self, name: &[u8]) {
         let stream = self.list.last().expect("every change of a stream is listed");
         self.groups.push((stream.key.clone(), Bytes::copy_from_slice(name)));
+    }
+
+    /// Says that the stream of the change just noted had this last id before.
+    pub(crate) fn note_append(&mut self, after: StreamId) {
+        let stream = self.list.last().expect("every change of a stream is listed");
+        self.appends.push((stream.key.clone(), after));
+    }
+
+    /// Each key that may be a stream with new entries, and the id above which they are. With none, all may be new.
+    pub fn grown_streams(&self) -> SmallVec<[(&Bytes, Option<StreamId>); 2]> {
+        let is_stored = |it: &&ChangedKey| matches!(it.how, How::Stored { kind: Kind::Stream, .. });
+        let stored = self.list.iter().filter(is_stored).map(|it| (&it.key, None));
+        let appended = self.appends.iter().map(|(key, after)| (key, Some(*after)));
+        let mut all = SmallVec::<[_; 2]>::from_iter(stored.chain(appended));
+        all.sort_unstable();
+        all.dedup_by_key(|it| it.0);
+        all
     }
 
     /// An edit of a stream can end a wait only for one of these groups.
@@ -146,12 +162,14 @@ impl Changes {
     pub fn drain(&mut self) -> impl Iterator<Item = ChangedKey> {
         self.told = 0;
         self.groups.clear();
+        self.appends.clear();
         self.list.drain(..)
     }
 
     pub fn clear(&mut self) {
         self.told = 0;
         self.groups.clear();
+        self.appends.clear();
         self.list.clear();
     }
 }

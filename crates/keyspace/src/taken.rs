@@ -24,6 +24,15 @@ pub enum Origin {
 const LIST_TAIL: u64 = 1 << 33;
 
 impl Origin {
+    /// The end from which it was taken, if that was a list's.
+    pub fn list_end(self) -> Option<crate::End> {
+        match self {
+            Origin::List => Some(crate::End::Left),
+            Origin::ListTail => Some(crate::End::Right),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub fn of_end(end: End) -> Origin {
         if end == End::Right { Origin::ListTail } else { Origin::List }

@@ -213,3 +213,19 @@ fn a_repeat_is_known_for_as_long_as_the_stream_says_and_is_then_freed() {
     plain.run("XADD s MAXLEN 0 * a b");
     assert_eq!(ours.keyspace.used_bytes(), plain.keyspace.used_bytes());
 }
+
+#[test]
+fn a_claim_finds_an_idle_entry_behind_any_run_of_trimmed_ones() {
+    let mut ours = Ours::at(1000);
+    ours.run("xgroup create s g 0 mkstream");
+    for _ in 0..100 {
+        (0..1000).for_each(|_| _ = ours.run("xadd s * job old"));
+        ours.run("xreadgroup group g old count 1000 streams s >");
+    }
+    ours.run("xtrim s maxlen 0");
+    let job = ours.run("xadd s * job wanted");
+    ours.run("xreadgroup group g dies streams s >");
+    ours.date = Some(3000);
+    let claimed = ours.run("xreadgroup group g live count 10 claim 1000 streams s >");
+    assert_eq!(Vec::from_iter(entries(&claimed).iter().map(|it| &items(it)[0])), [&job]);
+}

@@ -23,12 +23,19 @@ pub struct Node {
     /// It began with no seat.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spare: bool,
+    /// It has no keys, so the tools send it no clients.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub log_only: bool,
+    /// It hosts no replica.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gateway_only: bool,
 }
 
 /// One that began as a spare counts only if it now takes clients, in place of a node of its region that takes none.
 pub fn read_nodes(path: &Path) -> Result<Vec<Node>> {
     let read = || -> Result<Vec<Node>> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
     let mut nodes = read().with_context(|| format!("cannot read nodes from {}", path.display()))?;
+    nodes.retain(|it| !it.log_only);
     let is_open = |node: &Node| TcpStream::connect(node.addr).is_ok();
     for spare in Vec::from_iter(nodes.extract_if(.., |it| it.spare).filter(is_open)) {
         if let Some(former) = nodes.iter_mut().find(|it| it.region == spare.region && !is_open(it))

@@ -23,6 +23,8 @@ pub mod size {
     pub const SENT_RECEIPTS_MAX: usize = 8 << 20;
     pub const HELD_KEY: usize = 192;
     pub const HOLD: usize = 32;
+    pub const PACT_SLOT: usize = 4;
+    pub const PLEDGE: usize = 16;
     pub const ONCE_RECORD: usize = 16;
     pub const ONCE_LARGE_REPLY: usize = 112;
     pub const SCRIPT: usize = 256;
@@ -30,6 +32,9 @@ pub mod size {
     pub const WAITER: usize = 256;
     pub const WAITER_KEY: usize = 128;
 }
+
+/// Waiters with at least this many needs form crowds, which are built anew from a checkpoint before any level is known.
+pub const CROWD_NEEDS_MIN: usize = 8;
 
 /// These say what a sound envelope or checkpoint is, which is asked before any level is known.
 pub mod format {

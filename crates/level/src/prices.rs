@@ -55,6 +55,9 @@ table! {
     /// Parking or removing a blocked pop: a fixed amount, and more for each of its keys.
     waiter_base: usize = 1500;
     waiter_key: usize = 1000;
+    /// The same for each key and each byte, if others wait for just the same keys.
+    crowded_key: usize = 1000, from 4 = 80;
+    crowded_byte: usize = 2, from 4 = 1;
 }
 
 impl Prices {
@@ -97,6 +100,11 @@ impl Prices {
     /// Parking or removing a blocked pop with this many keys.
     pub fn waiter(self, keys: usize, op_bytes: usize) -> usize {
         self.waiter_base() + self.waiter_key() * keys + 2 * op_bytes
+    }
+
+    /// As [`Prices::waiter`], for one that joins or leaves a crowd.
+    pub fn waiter_in_crowd(self, keys: usize, op_bytes: usize) -> usize {
+        self.waiter_base() + self.crowded_key() * keys + self.crowded_byte() * op_bytes
     }
 
     fn of_items(self, items: &[Reply]) -> usize {

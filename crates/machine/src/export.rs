@@ -40,6 +40,7 @@ pub struct Exporter {
     /// The slots as the last pass found them. Empty before the first has ended.
     base: Vec<Slot>,
     records: OnceExport,
+    traces: OnceExport,
     /// The scripts of earlier passes, each with whether it was pinned.
     sent_scripts: BTreeSet<(Sha, bool)>,
     /// The ledger as the last pass found it.
@@ -88,6 +89,7 @@ impl Exporter {
             progress,
             base: Vec::new(),
             records,
+            traces: OnceExport::since(since),
             sent_scripts: BTreeSet::new(),
             ledger: Ledger::default(),
             unsettled: BTreeSet::new(),
@@ -113,7 +115,21 @@ impl Exporter {
                 state.tables.kept_places.lines_to_send(&departure.slots, state.level());
             let resumed = state.tables.resumed;
             let holds = state.tables.holds.part(&departure.slots);
-            Take { given_at, last_ledger_id, kept_places, resumed, holds }
+            let (unread_pops, popped_keys) = match state.level().reaches(level::Level::FOURTH) {
+                true => (state.ledger().marks.save_unread(), state.keys_of_late_entries(departure)),
+                false => Default::default(),
+            };
+            Take {
+                given_at,
+                last_ledger_id,
+                kept_places,
+                resumed,
+                holds,
+                unread_pops,
+                popped_keys,
+                returned_items: state.tables.returned_items.part(&departure.slots),
+                undone_pops: state.tables.undone_pops.part(&departure.slots),
+            }
         });
         let snapshot = self.slots.iter().map(|slot| (slot, state.keyspace.clone_slot(slot)));
         let snapshot = Vec::from_iter(snapshot);
@@ -121,6 +137,7 @@ impl Exporter {
         let begun = if skips { snapshot.len() } else { 0 };
         let time = state.tables.stamp;
         self.records.extend(&state.tables);
+        self.traces.extend_traces(&state.tables);
         self.progress.newest = time;
         let scripts = state.tables.scripts.iter();
         let scripts =
@@ -278,10 +295,16 @@ impl Exporter {
             if *room == 0 {
                 break;
             }
-            let Some(record) = self.records.next(&self.slots) else { return true };
+            let (record, shipped) = if let Some(record) = self.records.next(&self.slots) {
+                (record, &mut shipment.records)
+            } else if let Some(trace) = self.traces.next(&self.slots) {
+                (trace.filter(|it| OnceExport::is_of_id(it)), &mut shipment.traces)
+            } else {
+                return true;
+            };
             if let Some(record) = record.filter(|_| Rule::OnceRecordsMove.is_kept()) {
                 self.spend(OnceExport::key_slot(&record), record.len(), room);
-                shipment.records.push(record);
+                shipped.push(record);
             }
         }
         false

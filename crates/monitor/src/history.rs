@@ -76,7 +76,9 @@ pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, No
             cases.push((
                 Kind::BlindAlarm,
                 node,
-                format!("{jobs} left {from} while a node was away, and equal ones may hide a loss"),
+                format!(
+                    "{jobs} left {from} with no id and no sure push, and equal ones may hide a loss"
+                ),
             ));
         }
     }

@@ -12,7 +12,8 @@
 //! seats               who holds each seat, and what the spares are doing
 //! clocks              the clock error, and the wall clocks' offsets
 //! levels              how far an upgrade has got
-//! load                commands by shard, and the hottest slots and keys
+//! load                commands by shard, and the hottest slots and keys, and the costliest keys
+//! teams               each user's work, and each database's memory
 //! hot_slots           a slot that is filling its shard's nodes
 //! overview            regions, links and shards, side by side
 //! findings            what is wrong, worst first
@@ -39,6 +40,8 @@ pub mod settings;
 mod shard;
 mod slots;
 mod stop;
+pub mod stores;
+pub mod teams;
 pub mod traffic;
 pub mod words;
 

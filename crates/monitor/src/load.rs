@@ -29,6 +29,8 @@ pub struct Load {
     /// The hottest, first.
     pub slots: Vec<Hot>,
     pub keys: Vec<Hot>,
+    /// The keys whose commands take most work, in that order.
+    pub costly: Vec<Hot>,
 }
 
 /// A slot or a key.
@@ -39,6 +41,9 @@ pub struct Hot {
     /// The slot, or the first slot of its database if that is undivided.
     pub slot: u16,
     pub rate: Rate,
+    /// In place of a rate, a costly key has the cores that its commands take, and the user who sends most of that.
+    pub work: f64,
+    pub user: Option<String>,
     /// Tells apart the keys of one slot, and is too short to tell what they are.
     pub mark: u8,
     /// The key's name. Absent for a slot, and unless the cluster file lets reports name keys.
@@ -69,6 +74,11 @@ impl Hot {
         }
     }
 
+    /// A key's name, or else what tells it from others.
+    pub fn label(&self) -> String {
+        self.name.clone().unwrap_or_else(|| format!("{} #{:02x}", self.place(), self.mark))
+    }
+
     pub fn mark_of(key: &[u8]) -> u8 {
         key.iter().fold(0, |mark: u8, &byte| mark.wrapping_mul(31).wrapping_add(byte))
     }
@@ -84,7 +94,13 @@ impl Load {
         for (&shard, &rate) in loads.iter().flat_map(|(_, load)| &load.shards) {
             *shards.entry(shard).or_default() += rate;
         }
-        Load { shards, slots: merge(&loads, |it| &it.slots), keys: merge(&loads, |it| &it.keys) }
+        let rate = |hot: &Hot| hot.rate.total();
+        Load {
+            shards,
+            slots: merge(&loads, |it| &it.slots, rate),
+            keys: merge(&loads, |it| &it.keys, rate),
+            costly: merge(&loads, |it| &it.costly, |hot| hot.work),
+        }
     }
 
     pub fn total(&self) -> f64 {
@@ -98,20 +114,29 @@ impl Load {
             list.truncate(SHOWN);
             list.retain(|hot| hot.rate.total() >= least);
         }
+        self.costly.truncate(SHOWN);
         self
     }
 }
 
-fn merge(loads: &[(NodeId, &Load)], list: fn(&Load) -> &Vec<Hot>) -> Vec<Hot> {
+fn merge(
+    loads: &[(NodeId, &Load)],
+    list: fn(&Load) -> &Vec<Hot>,
+    heat: fn(&Hot) -> f64,
+) -> Vec<Hot> {
     let mut all = Vec::new();
     for &(busiest_node, load) in loads {
         all.extend(list(load).iter().map(|hot| Hot { busiest_node, ..hot.clone() }));
     }
-    let hottest_first = |a: &Hot, b: &Hot| b.rate.total().total_cmp(&a.rate.total());
+    let hottest_first = |a: &Hot, b: &Hot| heat(b).total_cmp(&heat(a));
     all.sort_by(hottest_first);
     let mut sums: BTreeMap<(u16, u8), Hot> = BTreeMap::new();
     for hot in all {
-        sums.entry((hot.slot, hot.mark)).and_modify(|sum| sum.rate += hot.rate).or_insert(hot);
+        let add = |sum: &mut Hot| {
+            sum.rate += hot.rate;
+            sum.work += hot.work;
+        };
+        sums.entry((hot.slot, hot.mark)).and_modify(add).or_insert(hot);
     }
     let mut sums = Vec::from_iter(sums.into_values());
     sums.sort_by(hottest_first);

@@ -15,6 +15,7 @@ use crate::packets::Packets;
 use crate::queues::{self, Queue};
 use crate::report::{Move, Peer, Replica, Report, UnclaimedList};
 use crate::shard::{Member, Shard, State};
+use crate::teams;
 use crate::traffic::{ReadWaits, Traffic};
 use crate::words;
 
@@ -42,6 +43,9 @@ pub struct Overview {
     /// A few lists of each shard that has unclaimed jobs, oldest first.
     pub unclaimed_lists: Vec<UnclaimedList>,
     pub queues: Vec<Queue>,
+    /// Those with most work come first.
+    pub users: Vec<teams::User>,
+    pub databases: Vec<teams::Database>,
     /// `None` if no replica has answered.
     pub history: Option<Reach>,
     pub clocks: Clocks,
@@ -142,6 +146,8 @@ impl Overview {
             unclaimed: data().map(|data| data.unclaimed).sum(),
             unclaimed_lists: unclaimed_lists(&shards),
             queues: queues::busiest(&shards),
+            users: teams::users(config, answers),
+            databases: teams::databases(&shards),
             regions: regions.map(|name| region(config, name, answers, &shards)).collect(),
             links: links(config, &shards),
             shards: shards.iter().map(|shard| summarise(config, shard)).collect(),

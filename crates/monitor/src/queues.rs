@@ -16,6 +16,9 @@ pub struct Queue {
     pub shard: ShardId,
     /// Its key and group if the cluster file lets reports name keys, and otherwise its slot and a mark.
     pub name: String,
+    /// The former in any case. It never leaves the node in a report.
+    #[serde(skip)]
+    pub true_name: String,
     pub database: u8,
     /// `list`, `leases` or `group`.
     pub kind: String,

@@ -89,7 +89,7 @@ pub(crate) fn free_spares(config: &Config, answers: &[Answer]) -> BTreeMap<Strin
 /// The findings, each with its seat. [`Kind::NoSpareLeft`] has some seat of its region.
 pub(crate) fn check(config: &Config, answers: &[Answer]) -> Vec<(Kind, NodeId, String)> {
     let (spares, mut found) = (spares(config, answers), Vec::new());
-    for seat in config.node_ids() {
+    for seat in config.seat_ids() {
         let mut held = spares.iter().flat_map(|it| &it.held);
         if let Some(spare) = spares.iter().find(|it| it.taking == Some(seat)) {
             found.push((Kind::Replacing, seat, format!("{} is copying its shards", spare.name)));
@@ -106,7 +106,7 @@ pub(crate) fn check(config: &Config, answers: &[Answer]) -> Vec<(Kind, NodeId, S
             let serves = answers[seat].as_ref().is_ok_and(|it| it.seat.is_some());
             serves && config.nodes[seat].region == region
         };
-        if let Some(seat) = config.node_ids().find(would_hear_one)
+        if let Some(seat) = config.seat_ids().find(would_hear_one)
             && spares.iter().all(|it| it.region != region)
         {
             found.push((Kind::NoSpareLeft, seat, "all have taken seats, or are down".into()));
@@ -193,10 +193,10 @@ fn describe(
             (State::Spare, None, "has stepped aside".into())
         }
         (_, Some(seat)) => {
-            let transfer = report.replicas.iter().find_map(|it| it.disk.transfer.as_ref());
+            let transfer = report.voters().find_map(|it| it.disk.transfer.as_ref());
             let is_settled = report.seat.map_or(config.holder(seat).is_settled, |it| it.is_settled);
             let is_starting = report.activity == Activity::Recovering
-                || report.replicas.iter().any(|it| it.phase == Phase::Starting);
+                || report.voters().any(|it| it.phase == Phase::Starting);
             let note = match report.activity {
                 Activity::Leaving => "leaving".into(),
                 Activity::Stalled => "stalled".into(),

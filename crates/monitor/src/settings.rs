@@ -18,14 +18,15 @@ impl StartSettings {
             ("tuning", json!(config.tuning)),
             (
                 "links",
-                json!({ "transport": config.links.transport, "parity": config.links.parity }),
+                json!({ "transport": config.links.transport, "parity": config.links.parity, "compression": config.links.compression }),
             ),
         ];
         let settings = tables.iter().flat_map(|(table, values)| {
             let values = values.as_object().into_iter().flatten();
             values.map(move |(key, value)| (format!("{table}.{key}"), value.clone()))
         });
-        StartSettings(settings.filter(|(name, _)| name != "tuning.commit").collect())
+        let is_live = |name: &str| ["tuning.commit", "tuning.gateways"].contains(&name);
+        StartSettings(settings.filter(|(name, _)| !is_live(name)).collect())
     }
 
     /// The names of those that differ. One that only one side knows is of another version.

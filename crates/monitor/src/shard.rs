@@ -17,8 +17,12 @@ const STALL_MS: f64 = 5000.0;
 #[serde(rename_all = "kebab-case")]
 pub enum State {
     Open,
+    /// It votes, and keeps only the log.
+    LogOnly,
     /// It gave no report, but its peers hear it.
     Unseen,
+    /// It votes, and is still reading its keys.
+    Loading,
     /// It votes and reads, and its writes go through another lane.
     Closed,
     Leaving,
@@ -36,9 +40,16 @@ impl State {
         self <= State::Closed
     }
 
+    /// Whether it says itself that it does all that it is for.
+    pub fn is_fit(self) -> bool {
+        self <= State::LogOnly
+    }
+
     pub fn words(self) -> &'static str {
         match self {
             State::Open => "open",
+            State::LogOnly => "keeping the log",
+            State::Loading => "loading",
             State::Unseen => "giving no report",
             State::Closed => "closed",
             State::Leaving => "leaving",
@@ -54,6 +65,7 @@ pub struct Member<'a> {
     pub node: NodeId,
     pub lane: Lane,
     pub state: State,
+    pub is_log_only: bool,
     pub replica: Option<&'a Replica>,
 }
 
@@ -92,21 +104,24 @@ impl<'a> Shard<'a> {
         let report = |node: NodeId| answers[node].as_ref().ok();
         let replica = |node: NodeId| report(node).and_then(|report| report.replica(id));
         let witnesses: Vec<&Replica> = hosts.iter().filter_map(|&node| replica(node)).collect();
-        let least_lag = witnesses.iter().filter_map(|it| it.lag_ms).fold(STALL_MS, f64::min);
+        let full = config.full_hosts(id).iter().filter_map(|&node| replica(node));
+        let least_lag = full.filter_map(|it| it.lag_ms).fold(STALL_MS, f64::min);
         let member = |(lane, &node): (Lane, &NodeId)| {
+            let is_log_only = config.nodes[node].log_only;
             let state = match (report(node).map(|report| report.activity), replica(node)) {
                 (Some(Activity::Recovering), _) => State::Starting,
                 (Some(Activity::Leaving), _) => State::Leaving,
-                (_, Some(replica)) => by_its_own_word(replica, least_lag),
-                (_, None) => by_hearsay(lane, &witnesses),
+                (_, Some(replica)) => by_its_own_word(replica, is_log_only, least_lag),
+                (_, None) => by_hearsay(lane, is_log_only, &witnesses),
             };
-            Member { node, lane, state, replica: replica(node) }
+            Member { node, lane, state, is_log_only, replica: replica(node) }
         };
         Shard { id, members: Lane::all(hosts.len()).zip(hosts).map(member).collect() }
     }
 
+    /// The full replicas that have reported.
     pub fn replicas(&self) -> impl Iterator<Item = &'a Replica> {
-        self.members.iter().filter_map(|member| member.replica)
+        self.members.iter().filter(|member| !member.is_log_only).filter_map(|member| member.replica)
     }
 
     /// Every two members, once.
@@ -174,25 +189,28 @@ impl<'a> Shard<'a> {
 }
 
 /// A replica is behind only compared with its peers: a slow shard is not four healing replicas.
-fn by_its_own_word(replica: &Replica, least_lag_ms: f64) -> State {
+fn by_its_own_word(replica: &Replica, is_log_only: bool, least_lag_ms: f64) -> State {
     match replica.phase {
         Phase::Retired => State::Down,
         Phase::Leaving => State::Leaving,
         Phase::Starting if replica.disk.transfer.is_some() => State::Healing,
         Phase::Starting => State::Starting,
         _ if !replica.is_in_touch() => State::CutOff,
+        Phase::CatchingUp if replica.is_loading => State::Loading,
         Phase::CatchingUp => State::Healing,
         Phase::Running if replica.lag_ms.is_none_or(|lag| lag > least_lag_ms + LAG_MAX_MS) => {
             State::Healing
         }
+        Phase::Running if is_log_only => State::LogOnly,
         Phase::Running if replica.is_open() => State::Open,
         Phase::Running => State::Closed,
     }
 }
 
-/// Only an open lane shows from outside that its owner is up to date.
-fn by_hearsay(lane: Lane, witnesses: &[&Replica]) -> State {
+/// Only an open lane shows from outside that its owner is up to date. A log-only replica has none, and need only be heard.
+fn by_hearsay(lane: Lane, is_log_only: bool, witnesses: &[&Replica]) -> State {
     let is_open = |witness: &Replica| witness.lanes.get(lane.0).is_some_and(|lane| lane.is_open);
-    let vouches = |it: &&Replica| it.hears_majority && it.hears(lane) && is_open(it);
+    let vouches =
+        |it: &&Replica| it.hears_majority && it.hears(lane) && (is_log_only || is_open(it));
     if witnesses.iter().any(vouches) { State::Unseen } else { State::Down }
 }

@@ -1,8 +1,11 @@
 //! Commands and their latencies over a span of time. Spans subtract, and nodes add up.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
+use crate::teams::UserCounts;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -21,6 +24,8 @@ pub struct Traffic {
     pub writes: Histogram,
     pub reads: Histogram,
     pub read_waits: ReadWaits,
+    /// By the user's name.
+    pub users: BTreeMap<String, UserCounts>,
 }
 
 /// How long reads waited at this node's replicas, whichever gateway sent them.
@@ -35,6 +40,9 @@ pub struct ReadWaits {
 
 impl Traffic {
     pub fn since(&self, earlier: &Traffic) -> Traffic {
+        let of_user = |(name, counts): (&String, &UserCounts)| {
+            (name.clone(), counts.since(earlier.users.get(name).copied().unwrap_or_default()))
+        };
         Traffic {
             seconds: self.seconds - earlier.seconds,
             commands: self.commands - earlier.commands,
@@ -46,6 +54,7 @@ impl Traffic {
             writes: self.writes.since(&earlier.writes),
             reads: self.reads.since(&earlier.reads),
             read_waits: self.read_waits.since(&earlier.read_waits),
+            users: self.users.iter().map(of_user).collect(),
         }
     }
 

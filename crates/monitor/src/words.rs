@@ -28,6 +28,14 @@ pub fn span(ms: f64) -> String {
     }
 }
 
+/// A ratio, with one decimal while it is small.
+pub fn percent(ratio: f64) -> String {
+    match 100.0 * ratio {
+        percent @ ..9.95 => format!("{percent:.1}%"),
+        percent => format!("{percent:.0}%"),
+    }
+}
+
 pub fn counted(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

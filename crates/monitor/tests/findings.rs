@@ -444,6 +444,36 @@ fn one_dead_shard_does_not_take_a_node_out_of_its_balancer() {
 }
 
 #[test]
+fn a_node_that_reaches_no_peer_of_its_own_shard_leaves_its_balancer() {
+    let mut report = Fleet::new().report(2, 7).clone();
+    (report.gateway.shards, report.gateway.readable_shards) = (60, 60);
+    report.gateway.writable_shards = 59;
+    let replica = &mut report.replicas[0];
+    (replica.slots, replica.hears_majority) = (100, false);
+    replica.peers[1..].iter_mut().for_each(|peer| peer.silence_ms = Some(5000.0));
+    assert_eq!(report.readiness(Need::Writes), Ok(()), "the shard is as dead through any node");
+    report.replicas[0].peers[0].is_linked = false;
+    assert_eq!(report.readiness(Need::Writes), Err("reaches no other replica of shard 7".into()));
+    assert!(report.readiness(Need::Reads).is_err() && report.health().is_ok());
+    report.gateway.writable_shards = 0;
+    assert_eq!(report.readiness(Need::Reads), Ok(()), "a region that is cut off has stale reads");
+}
+
+#[test]
+fn a_disk_that_hangs_fails_the_health_checks_and_one_that_fills_does_not() {
+    let mut fleet = Fleet::new();
+    fleet.replica(1, 3).disk.hung_s = Some(25.0);
+    fleet.replica(2, 4).disk.is_full = true;
+    let nearly_full = fleet.replica(3, 5);
+    nearly_full.disk.most_data_bytes = Some(nearly_full.data.used_bytes + 1);
+    let kinds = Vec::from_iter(fleet.overview().findings.iter().map(|finding| finding.kind));
+    assert_eq!(kinds, [Kind::DiskHangs, Kind::DiskFull, Kind::DiskNearlyFull]);
+    assert_eq!(fleet.report(1, 3).health(), Err("its disk has hung for 25 s".into()));
+    assert!(fleet.report(1, 3).readiness(Need::Writes).is_err());
+    assert_eq!(fleet.report(2, 4).health(), Ok(()));
+}
+
+#[test]
 fn the_whole_map_is_checked_but_not_for_slots_that_are_changing_hands() {
     let check = |alter: fn(usize, &mut Slots)| {
         let mut fleet = Fleet::new();
@@ -536,6 +566,25 @@ fn a_node_that_refuses_every_write_is_never_healthy() {
     assert_eq!(kinds_after(|it| it.replicas[0].data.max_bytes = 400), [Kind::MemoryFull]);
     assert_eq!(kinds_after(|it| it.gateway.max_clients = Some(0)), [Kind::ClientsFull]);
     assert_eq!(kinds_after(|it| it.gateway.shards = 60), [Kind::NoWrites]);
+}
+
+#[test]
+fn hang_ups_on_held_writes_are_a_warning_and_then_a_note() {
+    let mut fleet = Fleet::new();
+    fleet.report(2, 0).gateway.held_hang_ups = 7;
+    for (age, kind, health) in
+        [(1.0, Kind::HangUps, Severity::Warning), (60.0, Kind::EarlierHangUps, Severity::Healthy)]
+    {
+        fleet.report(2, 0).gateway.last_held_hang_up_s = Some(age);
+        fleet.expect(&[(kind, "eu-0: 7 since it started")]);
+        assert_eq!(fleet.overview().health, health);
+        assert!(fleet.overview().findings[0].advice.contains("timeout above the hold"));
+    }
+    fleet.report(2, 0).gateway.last_held_hang_up_s = Some(4000.0);
+    fleet.expect(&[]);
+    fleet.report(2, 0).gateway.failed_kept_pushes = 2;
+    fleet.report(2, 0).gateway.last_failed_kept_push_s = Some(60.0);
+    fleet.expect(&[(Kind::FailedPushes, "eu-0: 2 since it started")]);
 }
 
 #[test]

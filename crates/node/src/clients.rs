@@ -2,7 +2,6 @@
 
 use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use gateway::{Entrance, Gateway};
@@ -11,26 +10,21 @@ use mio::Registry;
 use mio::net::TcpStream;
 
 use crate::net::tls::{ClientTls, is_invalid_certificate};
-use crate::net::{ReadBuffer, Senders, Socket};
+use crate::net::{ReadBuffer, Socket};
 use crate::poller::Source;
 
 pub struct Reception {
     registry: Registry,
     tls: Option<ClientTls>,
     limit: usize,
-    senders: Arc<dyn Senders>,
     /// The thread's links read into this too.
     pub buffer: ReadBuffer,
 }
 
 impl Reception {
-    pub fn new(
-        registry: Registry,
-        tls: Option<ClientTls>,
-        limit: usize,
-        senders: Arc<dyn Senders>,
-    ) -> Reception {
-        Reception { registry, tls, limit, senders, buffer: ReadBuffer::default() }
+    /// It accepts nobody until it has been [revised](Reception::revise).
+    pub fn new(registry: Registry) -> Reception {
+        Reception { registry, tls: None, limit: 0, buffer: ReadBuffer::default() }
     }
 
     pub fn revise(&mut self, tls: Option<ClientTls>, limit: usize) {
@@ -45,7 +39,7 @@ impl Reception {
         (mut stream, from): (TcpStream, SocketAddr),
         entrance: Entrance,
     ) -> io::Result<()> {
-        if clients.count() >= self.limit {
+        if clients.count() + gateway.lent() >= self.limit {
             // A TLS client is only closed: a handshake is more than a full node should spend.
             if self.tls.is_none() {
                 stream.write_all(b"-ERR max number of clients reached\r\n")?;
@@ -54,7 +48,6 @@ impl Reception {
         }
         let tls = self.tls.as_ref().map(ClientTls::accept).transpose()?;
         let mut socket = Socket::new(stream, tls)?;
-        socket.senders = Some(self.senders.clone());
         let id = gateway.handle_connect(now, from, entrance);
         if let Err(error) = socket.register(&self.registry, Source::Client(id).token()) {
             gateway.handle_closed(now, id);
@@ -71,10 +64,11 @@ impl ClientSocket for Socket {
     fn read<'a>(
         &mut self,
         reception: &'a mut Reception,
+        limit: usize,
         mut certify: impl FnMut(Option<&str>),
     ) -> io::Result<&'a [u8]> {
         let was_handshaking = self.is_handshaking();
-        let input = Socket::read(self, &mut reception.buffer).inspect_err(|error| {
+        let input = self.read_at_most(&mut reception.buffer, limit).inspect_err(|error| {
             if is_invalid_certificate(error) {
                 certify(None);
             }
@@ -96,9 +90,5 @@ impl ClientSocket for Socket {
 
     fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
         Socket::write(self, pieces).map(drop)
-    }
-
-    fn write_soon(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
-        Socket::write_soon(self, pieces).map(drop)
     }
 }

@@ -10,8 +10,6 @@ use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Wake;
 
-/// A part that has not looked at its sockets for this long must read them again before it judges any timeout.
-pub const PAUSE: Duration = Duration::from_millis(20);
 /// The most connections that one listener accepts in one turn.
 pub const ACCEPTS_MAX: usize = 32;
 

@@ -1,7 +1,6 @@
 //! A machine's part in `waybill restart`.
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +9,7 @@ use tracing::info;
 
 use crate::news::message::{Answer, Ask};
 use crate::news::{Desk, last_in_force};
-use crate::sequel::{Leaver, Then};
+use crate::sequel::{Leaver, Then, installed_program, output_of};
 use crate::settings;
 
 /// Lets an operator restart this process. They ask again and again, until the next process answers.
@@ -56,12 +55,9 @@ impl Restarts {
     fn check_would_start(&self) -> Result<()> {
         let name = self.desk.name();
         settings::load(last_in_force(&self.path, name)?, name, None)?;
-        let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-        let child = Command::new(&program).arg("--version").stdout(Stdio::piped()).spawn();
-        let mut child = child.with_context(|| format!("cannot run {}", program.display()))?;
-        let version = std::io::read_to_string(child.stdout.take().expect("it was piped"));
-        // A spare collects any child that has ended, so the status may be gone.
-        _ = child.wait();
+        let program = installed_program();
+        let version = output_of(&program, "--version")
+            .with_context(|| format!("cannot run {}", program.display()));
         ensure!(version?.starts_with("waybill "), "`{} --version` fails", program.display());
         Ok(())
     }

@@ -16,6 +16,11 @@ pub static MEMORY: LazyLock<Option<u64>> = LazyLock::new(|| {
     Some(cgroup.map_or(system.total_memory(), |it| it.total_memory)).filter(|&it| it > 0)
 });
 
+/// The `limits.max_memory` for a node with one shard and this much memory, in whole MiB.
+pub fn max_memory_for(memory: u64) -> u64 {
+    (memory / memory_needed(1 << 20)) << 20
+}
+
 /// Warns if the kernel would kill the node before its replicas held this much data.
 pub fn compare_with(max_data: u64) {
     let needed = memory_needed(max_data);

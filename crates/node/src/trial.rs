@@ -38,7 +38,7 @@ pub fn before_reload(old: &Identity, new: &Identity) -> Result<()> {
         Ok(())
     };
     let is_peer = |&node: &NodeId| node != old.me && !new.config.nodes[node].is_removed();
-    all_at_once(old.config.node_ids().filter(is_peer), check).into_iter().collect()
+    all_at_once(old.config.seat_ids().filter(is_peer), check).into_iter().collect()
 }
 
 /// Fails if the certificates have changed since the node last ran, and so many running nodes refuse them
@@ -49,7 +49,7 @@ pub fn before_reload(old: &Identity, new: &Identity) -> Result<()> {
 pub fn before_start(folder: &DataFolder, identity: &Identity) -> Result<()> {
     let Identity { config, me, tls: Some(tls), .. } = identity else { return Ok(()) };
     if fs::read(path(folder)).is_ok_and(|recorded| recorded != tls.digest()) {
-        let peers = config.node_ids().filter(|&it| it != *me && !config.nodes[it].is_removed());
+        let peers = config.seat_ids().filter(|&it| it != *me && !config.nodes[it].is_removed());
         let is_against = |it: &io::Error| tls::is_refusal(it) && !tls::is_expired_certificate(it);
         let refusing =
             all_at_once(peers, |node| greet(identity, node).err().filter(is_against).map(|_| node));

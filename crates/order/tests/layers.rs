@@ -6,7 +6,7 @@ use std::path::Path;
 /// Each module may name only those before it.
 const LAYERS: &str =
     "alarm peak config record envelope pieces message status safety liveness transport order";
-const SAFETY: &str = "lane peer disk clock pairs commit cut barrier heartbeat last_word tenure seal succession \
+const SAFETY: &str = "lane peer disk clock pairs commit cut log_only barrier heartbeat last_word tenure seal succession \
     start lost_writes founding invariants";
 const LIVENESS: &str = "link_stats patience network view jitter_margin long_ticks tick head_start heartbeat_timer \
     ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \

@@ -1,6 +1,7 @@
 //! The clients that wait in `XREAD BLOCK`, so that they can be told when a stream grows.
 //!
-//! One that is told reads again. Its entries may be gone by then, so a [`Glimpse`] of the stream is kept for it.
+//! One that is told reads again. Its entries may be gone by then, so a [`Glimpse`] of them is kept for it. One that
+//! comes from another replica finds that among the [`Additions`].
 //!
 //! None of this is replicated, and a gateway also reads again by itself every [`FOLLOW_INTERVAL`]. So a follower is
 //! never cancelled, and is simply forgotten.
@@ -9,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyspace::{Glimpse, StreamId};
+use keyspace::{Bookmark, Glimpse, StreamId};
 use order::Time;
 use wire::FOLLOW_INTERVAL;
 
 use crate::LinkId;
-use crate::state::Cursors;
+use crate::additions::{Addition, Additions};
 
 /// Streams beyond this many, counted once for each follower, are left to the gateways' own repeats.
 const MAX_FOLLOWED: usize = 500_000;
@@ -27,69 +28,68 @@ const FIRST: Follower = (LinkId::MIN, u64::MIN);
 /// What dates from since the last turnover, and what from before it.
 type Generations<T> = [T; 2];
 
-/// Each has a stream's hash, and the id after which the follower reads it.
-#[derive(Clone, Default)]
-struct Waiting(Generations<BTreeSet<(u64, StreamId, Follower)>>);
-
-impl Cursors for Waiting {
-    fn lowest(&self, stream: u64, from: StreamId) -> Option<StreamId> {
-        let firsts = self.0.iter().filter_map(|it| it.range((stream, from, FIRST)..).next());
-        firsts.filter(|it| it.0 == stream).map(|it| it.1).min()
-    }
-}
-
-/// With the stamp of its envelope.
-type Kept = (Time, Arc<Glimpse>);
-
 #[derive(Default)]
 pub struct Followers {
-    waiting: Arc<Waiting>,
-    told: Generations<BTreeMap<Follower, Vec<Kept>>>,
+    /// Each has a stream's hash, and the id after which the follower reads it.
+    waiting: Generations<BTreeSet<(u64, StreamId, Follower)>>,
+    /// What each has been told of stays, however much is added before it reads again.
+    told: Generations<BTreeMap<Follower, Vec<Arc<Addition>>>>,
+    additions: Additions,
     next_turnover: Duration,
 }
 
 impl Followers {
     pub fn add(&mut self, follower: Follower, cursors: &[(u64, StreamId)]) {
-        let [recent, _] = &mut Arc::make_mut(&mut self.waiting).0;
+        let [recent, _] = &mut self.waiting;
         let room = MAX_FOLLOWED - recent.len();
         recent.extend(cursors.iter().take(room).map(|&(stream, id)| (stream, id, follower)));
     }
 
-    pub fn cursors(&self) -> Arc<dyn Cursors> {
-        self.waiting.clone()
-    }
-
-    /// Keeps the glimpse for the followers for which it has an entry, and returns them.
-    pub fn show(&mut self, glimpse: Glimpse, stamp: Time) -> BTreeSet<Follower> {
-        let (followers, glimpse) = (self.take(glimpse.stream(), glimpse.newest), Arc::new(glimpse));
+    /// Keeps the glimpse, and returns the followers for which it has an entry.
+    pub fn show(&mut self, now: Duration, glimpse: Glimpse, stamp: Time) -> BTreeSet<Follower> {
+        let followers = self.take(glimpse.stream(), glimpse.newest);
+        let addition = self.additions.add(now, stamp, glimpse);
         for &follower in &followers {
-            self.told[0].entry(follower).or_default().push((stamp, glimpse.clone()));
+            self.told[0].entry(follower).or_default().push(addition.clone());
         }
         followers
     }
 
-    /// Forgets a follower's glimpses, and returns those from after this time, the oldest first.
-    pub fn take_glimpses(&mut self, follower: Follower, after: Time) -> Vec<Arc<Glimpse>> {
-        let kept = self.told.iter_mut().rev().filter_map(|it| it.remove(&follower)).flatten();
-        kept.filter(|&(stamp, _)| stamp > after).map(|(_, glimpse)| glimpse).collect()
+    /// The first addition after this time in which the follower would have found something, with the bookmark of its stream.
+    pub fn take_owed<'a>(
+        &mut self,
+        follower: Follower,
+        bookmarks: &'a [Bookmark<'a>],
+        after: Time,
+    ) -> Option<(&'a Bookmark<'a>, Arc<Addition>)> {
+        let told = self.told.iter_mut().filter_map(|it| it.remove(&follower)).flatten();
+        let told = told.filter(|it| it.stamp > after).filter_map(|addition| {
+            Some((bookmarks.iter().find(|it| it.finds_any_in(&addition.glimpse))?, addition))
+        });
+        let kept = bookmarks.iter().filter_map(|bookmark| {
+            let mut later = self.additions.after(bookmark.stream(), after);
+            Some((bookmark, later.find(|it| bookmark.finds_any_in(&it.glimpse))?.clone()))
+        });
+        told.chain(kept).min_by_key(|(_, addition)| addition.number)
     }
 
     /// Forgets those that wait for an entry of the stream up to `newest`, and returns them.
     fn take(&mut self, stream: u64, newest: StreamId) -> BTreeSet<Follower> {
         let span = (stream, StreamId::MIN, FIRST)..(stream, newest, FIRST);
-        let sets = Arc::make_mut(&mut self.waiting).0.iter_mut();
+        let sets = self.waiting.iter_mut();
         sets.flat_map(|it| it.extract_if(span.clone(), |_| true)).map(|it| it.2).collect()
     }
 
     /// Forgets all that wait, and returns them.
     pub fn take_all(&mut self) -> BTreeSet<Follower> {
-        std::mem::take(&mut self.waiting).0.iter().flatten().map(|it| it.2).collect()
+        std::mem::take(&mut self.waiting).iter().flatten().map(|it| it.2).collect()
     }
 
     /// Forgets those that would have asked again by now if they were still waiting.
     pub fn forget_departed(&mut self, now: Duration) {
         if now >= self.next_turnover {
-            turn_over(&mut Arc::make_mut(&mut self.waiting).0);
+            self.additions.forget_old(now);
+            turn_over(&mut self.waiting);
             turn_over(&mut self.told);
             self.next_turnover = now + 2 * FOLLOW_INTERVAL;
         }

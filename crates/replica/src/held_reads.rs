@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::holds::{Peek, Step, Verdict, from_reply};
+use wire::holds::Step;
 use wire::{Errand, ErrandResult};
 
 use crate::state::Sight;
@@ -47,12 +47,12 @@ impl<T> HeldReads<T> {
         self.len() < WAITING_MAX
     }
 
-    pub fn begin(&mut self, read: T, sight: Sight, peeks: Vec<Peek>) {
+    pub fn begin(&mut self, read: T, sight: Sight, peeks: Vec<Step>) {
         // No result that was meant for this replica before it restarted can then pass for one of these.
         let first = self.next_id.max(OWN_ID | sight.time().nanos());
         let errands = peeks.len() as u64;
         self.next_id = first + errands;
-        self.unsent.extend((first..).zip(peeks).map(|(id, peek)| errand(id, Step::Peek(peek))));
+        self.unsent.extend((first..).zip(peeks).map(|(id, peek)| errand(id, peek)));
         self.waiting.insert(first, Waiting { read, sight, errands, unanswered: errands });
     }
 
@@ -64,8 +64,8 @@ impl<T> HeldReads<T> {
     pub fn take_result(&mut self, result: &ErrandResult) -> Option<(T, Option<Sight>)> {
         let found = self.waiting.range_mut(..=result.id).next_back();
         let (&first, waiting) = found.filter(|(first, it)| result.id - **first < it.errands)?;
-        let verdict = result.reply.as_ref().and_then(|reply| from_reply::<Verdict>(reply));
-        let is_known = verdict.is_some_and(|it| waiting.sight.learn(&it));
+        let index = (result.id - first) as usize;
+        let is_known = result.reply.as_ref().is_some_and(|it| waiting.sight.take_answer(index, it));
         waiting.unanswered -= 1;
         if is_known && waiting.unanswered > 0 {
             return None;

@@ -60,6 +60,11 @@ impl Backup {
     /// different keys then do not take each other for replicas.
     pub fn identified_by_keys(self) -> Backup {
         let digest = crate::transfer::digest(&self.snapshot.keyspace, 0..cluster::ALL_SLOTS as u16);
+        self.identified_by(digest)
+    }
+
+    /// The same for any other number in which the disks must agree.
+    pub fn identified_by(self, digest: u64) -> Backup {
         // The modulus is prime, so that every bit of the digest counts.
         Backup { time: self.time + std::time::Duration::from_nanos(1 + digest % 999_983), ..self }
     }
@@ -77,6 +82,6 @@ impl Backup {
         snapshot.tables.end_sessions();
         // The backup may be of other machines. The nodes know their own holders.
         snapshot.tables.seats = Default::default();
-        Ok(Capture { snapshot, restated, log_position })
+        Ok(Capture { snapshot, restated, log_position, shelving: None })
     }
 }

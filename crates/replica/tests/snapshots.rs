@@ -80,7 +80,12 @@ fn open(disk: &SimulatedDisk) -> Recovered {
 }
 
 fn save(recovered: &mut Recovered, history: &mut History) -> store::Result<u64> {
-    let capture = Capture { snapshot: history.advance(0), restated: Vec::new(), log_position: 0 };
+    let capture = Capture {
+        snapshot: history.advance(0),
+        restated: Vec::new(),
+        log_position: 0,
+        shelving: None,
+    };
     recovered.checkpointer.save(capture, |_| {})
 }
 
@@ -94,7 +99,8 @@ fn a_chain_of_incremental_checkpoints_and_crashes_loads_the_last_one_or_the_one_
             disk.fail_after(Some(history.random.random_range(0..60)));
             let under_way = loop {
                 let snapshot = history.advance(20);
-                let capture = Capture { snapshot, restated: Vec::new(), log_position: 0 };
+                let capture =
+                    Capture { snapshot, restated: Vec::new(), log_position: 0, shelving: None };
                 match recovered.checkpointer.save(capture, |_| {}) {
                     Ok(_) => saved = digest(&history.keyspace),
                     Err(_) => break digest(&history.keyspace),

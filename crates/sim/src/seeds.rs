@@ -17,6 +17,21 @@ pub fn sweep<T, E: Send>(
     collect: impl FnMut(T) + Send,
 ) -> Result<(), (u64, E)> {
     name_the_seed_on_panic();
+    let jitter = crate::jitter::current();
+    let run = |seed| {
+        RUNNING.set(Some(seed));
+        crate::jitter::under(jitter, || run(seed))
+    };
+    on_threads(seeds, threads, run, collect)
+}
+
+/// The same for any numbered runs.
+pub(crate) fn on_threads<T, E: Send>(
+    seeds: Range<u64>,
+    threads: usize,
+    run: impl Fn(u64) -> Result<T, E> + Sync,
+    collect: impl FnMut(T) + Send,
+) -> Result<(), (u64, E)> {
     let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
     let (collect, failures) = (Mutex::new(collect), Mutex::new(Vec::new()));
     let work = || {
@@ -25,7 +40,6 @@ pub fn sweep<T, E: Send>(
             if seed >= end.load(Ordering::Relaxed) {
                 return;
             }
-            RUNNING.set(Some(seed));
             match run(seed) {
                 Ok(result) => collect.lock().unwrap()(result),
                 Err(failure) => {

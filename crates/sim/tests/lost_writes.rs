@@ -71,15 +71,42 @@ fn the_only_holder_of_a_lost_write_halts_at_every_start_and_stops_no_other() {
 
 #[test]
 fn a_disk_is_not_trusted_if_a_peer_knows_of_a_start_that_it_lacks() {
-    let mut world = World::new(Config::new(0, 3, 1));
-    (0..3).for_each(|machine| world.power_on(machine).unwrap());
-    run(&mut world);
-    [0, 1].into_iter().for_each(|machine| world.crash(machine));
-    let snapshot = world.copy_disk(0);
-    for is_first_use in [true, false] {
-        world.swap_disk(0, snapshot.clone());
-        world.trust_disk(0).unwrap();
-        restart(&mut world, 0);
-        assert_eq!(world.order(0).unwrap().is_started(), is_first_use);
+    waybill_sim::jitter::passes_all(|| {
+        let mut world = World::new(Config::new(0, 3, 1));
+        (0..3).for_each(|machine| world.power_on(machine).unwrap());
+        run(&mut world);
+        [0, 1].into_iter().for_each(|machine| world.crash(machine));
+        let snapshot = world.copy_disk(0);
+        for is_first_use in [true, false] {
+            world.swap_disk(0, snapshot.clone());
+            world.trust_disk(0).unwrap();
+            restart(&mut world, 0);
+            assert_eq!(world.order(0).unwrap().is_started(), is_first_use);
+        }
+    });
+}
+
+/// An operator seldom runs `trust-disk` first. The node has waited, and its hellos have given the peers later boots.
+#[test]
+fn an_old_disk_is_not_trusted_whatever_has_restarted_since_its_peer_saw_the_later_start() {
+    for (seed, tries) in (0..16).flat_map(|seed| [0, 1, 3].map(|tries| (seed, tries))) {
+        for is_old in [false, true] {
+            let mut world = World::new(Config::new(0, 3, seed));
+            (0..3).for_each(|machine| world.power_on(machine).unwrap());
+            run(&mut world);
+            let snapshot = world.copy_disk(0);
+            restart(&mut world, 0);
+            world.checkpoint(2);
+            run(&mut world);
+            restart(&mut world, 2);
+            world.crash(1);
+            if is_old {
+                world.swap_disk(0, snapshot);
+            }
+            (0..tries).for_each(|_| restart(&mut world, 0));
+            world.trust_disk(0).unwrap();
+            restart(&mut world, 0);
+            assert_eq!(world.order(0).unwrap().is_started(), !is_old, "{seed} {tries}");
+        }
     }
 }

@@ -5,7 +5,9 @@ mod cluster;
 mod former_holders;
 mod foundings;
 mod head_starts;
+mod intact_disks;
 mod link;
+mod log_only;
 mod lost_writes;
 #[cfg(feature = "mutations")]
 mod mutations;

@@ -9,7 +9,7 @@ use waybill_sim::ordering::adversary::{self, Options, Tally};
 use waybill_sim::ordering::latency::{DEFAULT_RTTS, Experiment, Outcome, Trouble};
 use waybill_sim::seeds::sweep;
 
-fn attack(seeds: u64, options: Options) -> Tally {
+pub fn attack(seeds: u64, options: Options) -> Tally {
     let mut total = Tally::default();
     let verdict = sweep(0..seeds, 2, |seed| adversary::run(seed, options).0, |it| total += it);
     if let Err((seed, violation)) = verdict {

@@ -73,7 +73,7 @@ struct Story {
 
 impl Story {
     fn new(config: Config) -> Story {
-        let mut world = World::new(config);
+        let mut world = waybill_sim::jitter::under(0, || World::new(config));
         let link = Link { delay: Duration::from_millis(10), ..Link::default() };
         world.links.iter_mut().for_each(|links| links.fill(link));
         Story { world, hidden: Vec::new() }

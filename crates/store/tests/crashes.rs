@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use waybill_store::{Disk, Error, Opened, Options, PartId, Result, SimulatedDisk};
+use waybill_store::{Disk, Error, Log, Opened, Options, PartId, Result, SimulatedDisk};
 
 const OPTIONS: Options = Options {
     segment_bytes: 3000,
@@ -163,6 +163,72 @@ fn a_full_disk_loses_nothing_and_works_again_with_room() {
         writer.run(&disk, capacity, 10).unwrap();
         disk.cut_power(capacity);
         writer.recover(&disk).unwrap();
+    }
+}
+
+/// Appends until the log has no room, with an attempt to mend the reserve after each.
+fn append_until_full(log: &mut Log, writer: &mut Writer, random: &mut ChaCha8Rng) -> Result<usize> {
+    let mut bytes = 0;
+    loop {
+        if writer.in_flight.is_empty() {
+            writer.in_flight = vec![record(random)];
+        }
+        match log.append(&writer.in_flight) {
+            Err(full) if full.is_disk_full() => return Ok(bytes),
+            outcome => outcome?,
+        }
+        bytes += writer.in_flight[0].len();
+        apply(&mut writer.durable, &std::mem::take(&mut writer.in_flight));
+        log.keep_reserve(RESERVE_BYTES);
+    }
+}
+
+const RESERVE_BYTES: u64 = 20_000;
+
+/// A log with its reserve, on a disk of which someone else has taken all but `left`.
+fn crowded_out(seed: u64, left: u64) -> (SimulatedDisk, Writer, Log) {
+    let (disk, mut writer) = (SimulatedDisk::default(), Writer::new(7000));
+    writer.run(&disk, seed, seed as usize % 20).unwrap();
+    let mut log = writer.recover(&disk).unwrap().log;
+    log.keep_reserve(RESERVE_BYTES);
+    disk.set_capacity(Some(disk.used_bytes() + left));
+    (disk, writer, log)
+}
+
+#[test]
+fn a_log_on_a_full_disk_uses_up_its_reserve_and_then_waits_for_room() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut writer, mut log) = crowded_out(seed, seed * 13);
+        let bytes = append_until_full(&mut log, &mut writer, &mut random).unwrap();
+        assert!(bytes > 15_000 && log.is_short_of_room(), "{bytes} at seed {seed}");
+        disk.set_capacity(Some(disk.used_bytes() + 3 * RESERVE_BYTES));
+        log.keep_reserve(RESERVE_BYTES);
+        assert!(!log.is_short_of_room());
+        assert!(append_until_full(&mut log, &mut writer, &mut random).unwrap() > 30_000);
+        disk.set_capacity(None);
+        disk.cut_power(seed);
+        writer.recover(&disk).unwrap();
+    }
+}
+
+#[test]
+fn a_power_cut_or_a_refusal_at_any_step_on_a_full_disk_loses_nothing() {
+    for (seed, step) in (0..40).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut writer, mut log) = crowded_out(seed, seed * 67);
+        disk.fill_up_after(step);
+        if append_until_full(&mut log, &mut writer, &mut random).is_ok() {
+            disk.fail_after(Some(seed % 9));
+            let _ = append_until_full(&mut log, &mut writer, &mut random);
+        }
+        disk.set_capacity(None);
+        for cut in 0..4 {
+            let (disk, mut writer) = (disk.copy(), writer.clone());
+            disk.cut_power(step * 4 + cut);
+            writer.run(&disk, cut, 3).unwrap();
+            writer.recover(&disk).unwrap();
+        }
     }
 }
 

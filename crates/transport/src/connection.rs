@@ -10,6 +10,7 @@ use crate::feedback::Feedback;
 use crate::format::{Datagram, Record};
 use crate::inbound::Inbound;
 use crate::losses::SharedLosses;
+use crate::patches::Patches;
 use crate::quic::{Opened, Quic};
 use crate::redundancy::{Groups, Repeats};
 use crate::window::Window;
@@ -19,6 +20,7 @@ use crate::{Error, Stats};
 const IDLE_BYTES_MAX: usize = 1000;
 const IDLE_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// So does any write for this long after a long queue, since parity doubles small messages.
+/// After a standing queue there is none at all, or it would overflow that queue.
 const QUEUE_MEMORY: Duration = Duration::from_secs(3);
 
 /// The connection has failed, or the other end is not who it should be or has broken the protocol.
@@ -45,10 +47,14 @@ pub struct Connection {
     losses: SharedLosses,
     groups: Groups,
     repeats: Repeats,
+    patches: Patches,
+    /// The other end has said that it takes compressed messages.
+    may_compress: bool,
     /// Whether quinn has more to send than its window or its pacing lets it.
     is_held_back: bool,
     last_acknowledged: Duration,
     queued_until: Duration,
+    full_until: Duration,
     lost_packets: u64,
     parity_bytes: u64,
 }
@@ -76,9 +82,12 @@ impl Connection {
             losses,
             groups: Groups::default(),
             repeats: Repeats::default(),
+            patches: Patches::default(),
+            may_compress: false,
             is_held_back: false,
             last_acknowledged: now,
             queued_until: Duration::ZERO,
+            full_until: Duration::ZERO,
             lost_packets: 0,
             parity_bytes: 0,
         })
@@ -133,15 +142,31 @@ impl Connection {
         Ok(())
     }
 
-    pub fn poll_record(&mut self) -> Result<Option<Record>, Broken> {
-        Ok(self.inbound.poll_record()?)
+    pub fn poll_record(&mut self, quic: &mut Quic) -> Result<Option<Record>, Broken> {
+        let Some(record) = self.inbound.poll_record()? else { return Ok(None) };
+        if record.takes_compressed && quic.compression.is_on {
+            self.may_compress = true;
+            self.patches.want();
+        }
+        Ok(Some(self.patches.restore(quic.compression.restore(record)?)?))
     }
 
     /// Adds records to the stream, which must be established.
-    pub fn write(&mut self, now: Duration, records: &[Record], quic: &Quic) -> Result<(), Broken> {
+    pub fn write(
+        &mut self,
+        now: Duration,
+        records: Vec<Record>,
+        quic: &mut Quic,
+    ) -> Result<(), Broken> {
         // One chunk, since quinn walks through all unacknowledged ones for each packet.
         let mut chunk = Vec::with_capacity(records.iter().map(|it| it.encoded_len() + 4).sum());
-        for record in records {
+        for mut record in records {
+            record.takes_compressed =
+                self.written == 0 && chunk.is_empty() && quic.compression.is_on;
+            self.patches.shrink(&mut record);
+            if self.may_compress {
+                quic.compression.shrink(&mut record);
+            }
             record.encode_length_delimited(&mut chunk).expect("a vector grows");
         }
         let chunk = Bytes::from(chunk);
@@ -152,7 +177,7 @@ impl Connection {
         let (offset, pause) = (self.written, now - std::mem::replace(&mut self.last_written, now));
         self.written += chunk.len() as u64;
         self.feedback.note_written(chunk.len());
-        if quic.has_parity && !self.window.is_congested() {
+        if quic.has_parity && !self.window.is_congested() && now >= self.full_until {
             // An idle shard's heartbeats would triple in number, on a path that may lose nothing.
             let is_idle = chunk.len() < IDLE_BYTES_MAX && pause > IDLE_PAUSE_MIN;
             let losses = self.losses.get();
@@ -236,6 +261,10 @@ impl Connection {
             let is_congested = self.window.handle_flight(now, flight, self.losses.get().feared());
             self.losses.handle_flight(now, flight, is_congested);
             self.feedback.set_window(self.window.bytes());
+            if self.window.has_standing_queue() {
+                self.full_until = now + QUEUE_MEMORY;
+                self.patches.want();
+            }
         }
     }
 

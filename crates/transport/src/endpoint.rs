@@ -51,6 +51,11 @@ impl Endpoint {
         self.shared.quic.has_parity = is_on;
     }
 
+    /// Turns compression on or off. A connection has it if both its ends did as it opened. It begins off.
+    pub fn set_compression(&mut self, is_on: bool) {
+        self.shared.quic.compression.is_on = is_on;
+    }
+
     /// Takes over a TCP connection that has carried no message yet. The other end must do the same.
     pub fn open(&mut self, now: Duration, link: LinkId, peer: Peer) {
         self.close(now, link);
@@ -100,6 +105,7 @@ impl Endpoint {
         for link in self.links.values_mut().filter(|link| link.next_wake() <= now) {
             link.advance(now, &mut self.shared);
         }
+        self.shared.quic.compression.forget();
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -72,6 +72,16 @@ pub struct Record {
     /// It is empty in a record that only confirms.
     #[prost(bytes = "bytes", tag = "3")]
     pub message: Bytes,
+    /// See [`crate::patches`] for these two.
+    #[prost(bool, tag = "4")]
+    pub is_patch: bool,
+    #[prost(bool, tag = "5")]
+    pub asks_for_patches: bool,
+    /// And [`crate::compression`] for these. Only a connection's first record says the second.
+    #[prost(bool, tag = "20")]
+    pub is_compressed: bool,
+    #[prost(bool, tag = "21")]
+    pub takes_compressed: bool,
 }
 
 /// A QUIC datagram: some parity, or else a repeat of a part of the stream.

@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! endpoint       all links, and which of them a packet is for
+//!   compression  longer messages, compressed once for all links
 //!   link         one link: invitations, and which carrier a message takes
 //!     lateness   whether loss has made QUIC too slow to be kept
 //!     outbox     the messages that the other end has not confirmed
@@ -14,12 +15,14 @@
 //!       window     the congestion controller
 //!       losses     how the path loses packets when it is not congested
 //!       redundancy the parity and repeats to send
+//!       patches    small messages as differences
 //!       inbound    the received stream, with its holes filled
 //! ```
 //!
 //! The crate has no clock or socket. TLS draws its own randomness, on which no size or timing
 //! depends, so a simulated run repeats exactly.
 
+mod compression;
 mod connection;
 mod credentials;
 mod endpoint;
@@ -30,6 +33,7 @@ mod link;
 mod losses;
 mod outbox;
 mod parity;
+mod patches;
 mod quic;
 mod redundancy;
 mod window;

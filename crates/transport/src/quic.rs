@@ -37,6 +37,7 @@ pub struct Quic {
     pub credentials: Credentials,
     /// Whether connections may send parity and repeats.
     pub has_parity: bool,
+    pub compression: crate::compression::Compression,
     /// quinn counts time in `Instant`s. Ours are all this one plus the caller's time.
     origin: Instant,
     scratch: Vec<u8>,
@@ -84,6 +85,7 @@ impl Quic {
             endpoint: quinn_proto::Endpoint::new(Arc::new(config), None, true, None),
             credentials,
             has_parity: true,
+            compression: Default::default(),
             origin: Instant::now(),
             scratch: Vec::new(),
             transmits: VecDeque::new(),

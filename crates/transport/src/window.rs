@@ -26,6 +26,9 @@ const LEAST_BYTES: f64 = 32e3;
 const QUEUE_MIN: Duration = Duration::from_millis(4);
 /// One that is longer by this much has met a *long* queue.
 const LONG_QUEUE: Duration = Duration::from_millis(20);
+/// A flight that is slower than this, in bytes a second, has filled no link. An idle shard's heartbeats take half as much. Their
+/// acknowledgements are delayed, so their round trip is only an average, which a busy machine lengthens.
+const FILLING_RATE_MIN: f64 = 40e3;
 /// How long the shortest round trip, the highest rate and congestion are remembered.
 const MEMORY: Duration = Duration::from_secs(10);
 /// The flights over which the load is judged, so that a pause does not pass for a low rate.
@@ -109,6 +112,13 @@ impl Window {
         self.shortest_round_trip.is_some_and(|shortest| round_trip > shortest + LONG_QUEUE)
     }
 
+    /// Whether the last flight, or the one before, was too small for any window to hold back, and yet even its quickest
+    /// packet met a long queue. Jitter does not do that, but a narrow link does.
+    pub fn has_standing_queue(&self) -> bool {
+        let is_small = |it: &&Flight| it.rate() >= FILLING_RATE_MIN && !is_sizeable(it);
+        self.flights.iter().take(2).filter(is_small).any(|it| self.meets_long_queue(it.round_trip))
+    }
+
     pub fn has_heavy_loss_without_queue(&self) -> bool {
         self.flights.have_heavy_loss() && !self.flights.have_queue()
     }
@@ -118,7 +128,7 @@ impl Window {
         self.flights.steady_loss(|_| true)
     }
 
-    /// Returns whether the flight's losses were due to congestion. `usual_loss` is the share that
+    /// Returns whether the flight's losses may be due to congestion. `usual_loss` is the share that
     /// the path loses without any.
     pub fn handle_flight(&mut self, now: Duration, flight: Flight, usual_loss: f64) -> bool {
         self.flights.add(now, flight);
@@ -130,7 +140,7 @@ impl Window {
         self.cut.iter_mut().for_each(|cut| cut.handle_flight(now, flight.length, has_queue));
         let load = self.flights.load_bytes();
 
-        let is_sizeable = (flight.acked_bytes + flight.lost_bytes) as f64 > LEAST_BYTES / 2.0;
+        let is_sizeable = is_sizeable(&flight);
         // A short queue's losses may have been learnt as the usual ones before we yielded.
         let is_unusual = self.yielded_rate.is_some() || is_unusual(flight, usual_loss);
         let signs = [has_queue, is_unusual, !flight.has_caught_up];
@@ -157,7 +167,8 @@ impl Window {
         self.bytes = self.cut.map_or(open, |cut| cut.window(now).max(self.floor(flight)));
         // The first heavy flight cuts no window, but says nothing of random loss either.
         let is_heavy = flight.scattered_losses() as f64 > HEAVY_LOSS * flight.packets() as f64;
-        is_congested || is_sizeable && is_heavy
+        // Nor does a flight on a narrow link, which overflows its queue with far less than the least window.
+        is_congested || is_sizeable && is_heavy || self.has_standing_queue()
     }
 
     fn follow_strain(&mut self, now: Duration, flight: Flight, is_congested: bool) {
@@ -188,6 +199,10 @@ impl Window {
         };
         floor.max(LEAST_BYTES)
     }
+}
+
+fn is_sizeable(flight: &Flight) -> bool {
+    (flight.acked_bytes + flight.lost_bytes) as f64 > LEAST_BYTES / 2.0
 }
 
 /// Whether the flight lost more than chance explains.
@@ -283,5 +298,26 @@ impl Cut {
         let regained_after = (self.from_bytes * (1.0 - KEPT_SHARE) / CUBIC_GAIN).cbrt();
         let cubic = self.from_bytes + CUBIC_GAIN * (elapsed - regained_after).powi(3);
         cubic.max(KEPT_SHARE * self.from_bytes + RENO_GAIN * f64::from(self.flights_since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_shards_late_heartbeats_show_no_standing_queue() {
+        let has_queue = |acked_packets| {
+            let mut window = Window::default();
+            for (at, round_trip) in [(150, 150), (350, 200)] {
+                let [at, round_trip] = [at, round_trip].map(Duration::from_millis);
+                let (length, acked_bytes) = (round_trip, 500 * acked_packets);
+                let flight =
+                    Flight { length, round_trip, acked_packets, acked_bytes, ..Flight::default() };
+                window.handle_flight(at, flight, 0.0);
+            }
+            window.has_standing_queue()
+        };
+        assert_eq!([8, 30].map(has_queue), [false, true]);
     }
 }

@@ -291,3 +291,24 @@ fn a_bad_frame_is_an_error() {
         assert!(frames.iter().try_for_each(&mut give).is_err(), "{frames:?}");
     }
 }
+
+#[test]
+fn messages_shrink_only_if_both_ends_compress() {
+    let messages =
+        [b"a job of some length; ".repeat(500), b"a heartbeat; ".repeat(80)].map(Bytes::from);
+    for wishes in [[true, true], [true, false], [false, true]] {
+        let mut pair = Pair::plain();
+        pair.ends.iter_mut().zip(wishes).for_each(|(end, is_on)| end.set_compression(is_on));
+        pair.run(5000);
+        for message in &messages {
+            let sent = |pair: &Pair| pair.ends[DIALLER].stats(0).unwrap().sent_bytes as usize;
+            let before = sent(&pair);
+            for _ in 0..20 {
+                pair.ends[DIALLER].send(pair.now, 0, message.clone());
+            }
+            pair.run(100);
+            assert_eq!(pair.messages[ACCEPTOR].split_off(0), vec![message.clone(); 20]);
+            assert_eq!(sent(&pair) - before < 10 * message.len(), wishes == [true; 2]);
+        }
+    }
+}

@@ -64,6 +64,9 @@ struct Whole {
     flush: bool,
     #[arg(long, default_value_t = 3)]
     shards: usize,
+    /// Give the cluster a fifth voter that keeps only the log, and add the faults that need it
+    #[arg(long, conflicts_with = "redis")]
+    log_only: bool,
     /// Clients of 23 kinds; a quarter as many again only pop, for the timings
     #[arg(long, default_value_t = 184)]
     clients: usize,
@@ -169,6 +172,7 @@ impl Whole {
             program: env::current_exe()?,
             seed,
             shards: self.shards,
+            log_only: self.log_only,
             port: self.port,
             rtt: self.rtt.local()?,
             wan: self.wan,

@@ -1,13 +1,13 @@
 //! The subcommands that found, save and salvage data: `form`, `backup`, `restore`, `undo-restore`,
 //! `recover`, `trust-disk` and `take-over`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, ensure};
 use cluster::{Config, ShardId};
-use node::backup::{self, AppliedFile};
+use node::backup;
 use node::news::locate_for;
 
 #[derive(clap::Subcommand)]
@@ -24,30 +24,15 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         to: PathBuf,
     },
+    /// Decide once how the whole cluster is restored, for `restore --plan` on every host
+    ///
+    /// The plan has an id, the date, the cluster file and the holders of the seats. Without --at it takes
+    /// the archive's latest date. This changes no node and no store.
+    PlanRestore(crate::restore::PlanArgs),
     /// Fill a stopped node's folder from a backup or an archive, in place of `form`; run it for every node
     ///
     /// The cluster may have any number of shards. The slots are divided evenly among them.
-    Restore {
-        #[command(flatten)]
-        node: Node,
-        /// An archive, such as s3://bucket/jobs, or the folder that `backup` or `recover` wrote
-        #[arg(long, value_name = "URL-OR-FOLDER")]
-        from: PathBuf,
-        #[command(flatten)]
-        point: crate::archive::PointArgs,
-        /// Restore only these shards, with the slots that the running ones know to be theirs
-        #[arg(long, value_name = "N[,N...]", value_delimiter = ',')]
-        shard: Vec<ShardId>,
-        /// Set aside the data that the node has now
-        #[arg(long)]
-        replace: bool,
-        /// Let slots that the backup does not hold begin with no keys
-        #[arg(long)]
-        accept_loss: bool,
-        /// Vouch that the backup is of the running cluster, though their calendars differ
-        #[arg(long)]
-        same_cluster: bool,
-    },
+    Restore(crate::restore::Args),
     /// Put back the data that `restore --replace` set aside on a stopped node; run it for every node
     ///
     /// What was written since the restore is set aside in its turn. Nothing is deleted.
@@ -130,10 +115,10 @@ Bringing an absent replica back has no such risk.";
 pub struct Node {
     /// The cluster file
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// Which of the file's nodes this is
     #[arg(long, value_name = "NODE")]
-    name: String,
+    pub name: String,
 }
 
 impl Command {
@@ -169,64 +154,8 @@ impl Command {
                     "it lacks slots {lacking}, which have no owner. Keep your last whole backup too, and see `waybill status`"
                 );
             }
-            Command::Restore {
-                node: Node { config, name },
-                from,
-                point,
-                shard,
-                replace,
-                accept_loss,
-                same_cluster,
-            } => {
-                let (path, name) = (&config, &name[..]);
-                let config = &locate_for(path, name)?;
-                let from = point.source(&from, Some(config));
-                let former_seat = (from.as_ref().ok().filter(|_| shard.is_empty()))
-                    .and_then(|it| backup::former_seat(it, &config.cluster, name));
-                if former_seat.is_none() && is_spare(config, name)? {
-                    return Ok(());
-                }
-                let from = &from?;
-                let mut news = backup::RestoredNews::new(path, name, from, shard.is_empty())?;
-                let config = &news.config(&config.holders(), former_seat.as_ref())?;
-                if is_spare(config, name)? {
-                    return Ok(());
-                }
-                let restore = backup::Restore {
-                    config,
-                    name,
-                    from,
-                    only: &shard,
-                    replace,
-                    accept_loss,
-                    is_same_cluster: same_cluster,
-                };
-                let restored = restore.run()?;
-                print_applied_file(&news.file, &restore, path);
-                news.save()?;
-                restored.iter().for_each(|restored| print_restored(restored, config));
-                if shard.is_empty() && config.nodes.len() > 1 {
-                    println!(
-                        "It went by revision {} of the cluster file, with {}. If you have a later one, \
-                         copy that here and restore again.",
-                        config.revision,
-                        monitor::words::shards(&Vec::from_iter(config.shard_ids()))
-                    );
-                }
-                if restored.iter().any(|it| it.expects_archive)
-                    && let Some(store) = backup::Access::of(&config.backup)
-                    && let Err(why) = store.open_for(&config.cluster, false)
-                {
-                    println!("NOTHING WILL BE ARCHIVED yet: {why}.");
-                }
-                if let Some(id) = restored.iter().find_map(|it| it.undo_id.as_ref()) {
-                    println!("To undo this on {name}, run `waybill undo-restore` with --id {id}");
-                }
-                println!(
-                    "Start the nodes once all replicas are stopped and restored to this same \
-                     state. To mend one node, do not restore it: start it with an empty folder."
-                );
-            }
+            Command::PlanRestore(plan) => plan.run()?,
+            Command::Restore(restore) => restore.run()?,
             Command::UndoRestore { node: Node { config, name }, id, shard, to } => {
                 let config = locate_for(&config, &name)?;
                 let all = match to {
@@ -283,36 +212,13 @@ impl Command {
     }
 }
 
-fn print_applied_file(file: &AppliedFile, restore: &backup::Restore, path: &Path) {
-    let (backup::Restore { from, name, config, .. }, path) = (restore, path.display());
-    match file {
-        AppliedFile::Taken => println!(
-            "{from} has revision {} of the cluster file, which {name} now uses in place of {path}.",
-            config.revision
-        ),
-        AppliedFile::Unneeded => {}
-        AppliedFile::Unreadable(why) => {
-            println!("warning: {why:#}. {name} keeps the one that it has.")
-        }
-        AppliedFile::TakenWithOwnStore => println!(
-            "{from} has revision {} of the cluster file, which {name} now uses, except for its `[backup]`. \
-             That stays as in {path}, where `backup.to` has been changed or taken out.",
-            config.revision
-        ),
-        AppliedFile::InUse => println!(
-            "{from} has a later cluster file, but its cluster is still writing its archive. So {name} \
-             is taken for part of a copy, and keeps {path}. If it is not, stop that cluster and restore again."
-        ),
-    }
-}
-
 fn print_waiver_terms() {
     let minutes = node::storage::WAIVER_MINUTES;
     println!("Start it within {minutes} minutes, from this very folder, and without a reboot.");
 }
 
 /// Says so if it is. A script that forms or restores every node need not know which are spares.
-fn is_spare(config: &Config, name: &str) -> Result<bool> {
+pub fn is_spare(config: &Config, name: &str) -> Result<bool> {
     let is_spare = node::storage::seat_of(config, name)?.is_none();
     if is_spare {
         let spare = node::storage::describe_spare(config, name);
@@ -337,36 +243,6 @@ fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undo
             "That was {restore}. This replica will wait until every other has gone back to the same \
              data. If one is gone for good, run this again, with that id as --id."
         );
-    }
-}
-
-fn print_restored(restored: &backup::Restored, config: &Config) {
-    let backup::Restored { shard, date: time, slots, keys, bytes, set_aside, .. } = restored;
-    println!("Restored shard {shard}: {keys} keys, going on from {}.", date(time.nanos()));
-    println!("Its slots: {}.", if slots.is_empty() { "none".into() } else { slots.to_string() });
-    if let Some(other) = &restored.other_cluster {
-        println!("Its keys are those of cluster {other}, the only one that has an archive there.");
-    }
-    if restored.excludes_older_release {
-        println!(
-            "Restore all its nodes with this program. Release 0.2.0 may give them other keys, so they \
-             would not join this one."
-        );
-    }
-    if restored.is_running {
-        println!(
-            "Shard {shard} still runs on other nodes, and this overrules none of them. Stop and \
-             restore them too, or run `waybill undo-restore` here."
-        );
-    }
-    if *bytes > config.limits.max_memory {
-        let size = bytesize::ByteSize(*bytes as u64);
-        println!(
-            "Its {size} are more than limits.max_memory. Raise that, or it will refuse writes."
-        );
-    }
-    if let Some(path) = set_aside {
-        println!("Its earlier files are in {}.", path.display());
     }
 }
 

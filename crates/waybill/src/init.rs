@@ -10,6 +10,8 @@ use node::init::{self, Login, NewShards, Plan};
 
 use crate::round_trips::RoundTripArgs;
 
+pub const USUAL_DATA: &str = "/var/lib/waybill";
+
 #[derive(clap::Args)]
 pub struct Init {
     /// The folder to write cluster.toml and certs/ into
@@ -23,6 +25,9 @@ pub struct Init {
     /// A region and the hosts of its spares, which take the seats of nodes that die
     #[arg(long, value_name = "REGION=HOST,HOST,...", value_parser = region, alias = "spare")]
     spares: Vec<(String, Vec<String>)>,
+    /// A region and the hosts of its nodes that are only gateways. In a large cluster, put the plain address on a few of these
+    #[arg(long, value_name = "REGION=HOST,HOST,...", value_parser = region, alias = "gateway")]
+    gateways: Vec<(String, Vec<String>)>,
     /// Another name by which clients reach the nodes, such as a balancer's
     #[arg(long, value_name = "HOST")]
     client_name: Vec<String>,
@@ -40,9 +45,15 @@ pub struct ShardArgs {
     /// A region and its hosts, once for each region. A host that is named twice gets two nodes
     #[arg(long, value_name = "NAME=HOST,HOST,...", required = true, value_parser = region)]
     region: Vec<(String, Vec<String>)>,
+    /// A fifth region and its hosts, for voters that keep only the log. One host can serve all shards
+    #[arg(long, value_name = "NAME=HOST,...", value_parser = region)]
+    log_only: Option<(String, Vec<String>)>,
     /// By default one for each host of the largest region
     #[arg(long, value_name = "N")]
     shards: Option<usize>,
+    /// Or so many for each such host. A node of eight cores has the threads for two or three busy shards
+    #[arg(long, value_name = "N", conflicts_with = "shards", value_parser = clap::value_parser!(u8).range(1..))]
+    shards_per_node: Option<u8>,
     #[command(flatten)]
     rtt: RoundTripArgs,
     /// The client port. The next three are for other nodes, for HTTP and for cluster clients
@@ -70,7 +81,7 @@ pub struct Certify {
     days: u16,
 }
 
-fn region(text: &str) -> Result<(String, Vec<String>)> {
+pub fn region(text: &str) -> Result<(String, Vec<String>)> {
     let (name, hosts) = text.split_once('=').context("write it as eu=10.1.0.5,10.1.0.6")?;
     Ok((name.into(), hosts.split(',').map(String::from).collect()))
 }
@@ -87,13 +98,15 @@ pub fn cache_pattern(text: &str) -> Result<String> {
 
 impl ShardArgs {
     pub fn resolve(self, usual_data: Option<PathBuf>) -> Result<NewShards> {
-        let ShardArgs { region, shards, rtt, port, data } = self;
-        let names = Vec::from_iter(region.iter().map(|(name, _)| name.as_str()));
+        let ShardArgs { region, log_only, shards, shards_per_node, rtt, port, data } = self;
+        let hosts = region.iter().map(|(_, hosts)| hosts.len()).max().unwrap_or(0);
+        let shards = shards.or(shards_per_node.map(|it| usize::from(it) * hosts));
+        let names = Vec::from_iter(region.iter().chain(&log_only).map(|(name, _)| name.as_str()));
         let links = rtt.among(&names)?.into_iter();
         let round_trips =
             links.map(|([a, b], ms)| (names[a].into(), names[b].into(), ms)).collect();
-        let data = data.or(usual_data).unwrap_or("/var/lib/waybill".into());
-        Ok(NewShards { regions: region, count: shards, round_trips, port, data })
+        let data = data.or(usual_data).unwrap_or(USUAL_DATA.into());
+        Ok(NewShards { regions: region, log_only, count: shards, round_trips, port, data })
     }
 }
 
@@ -104,6 +117,7 @@ impl Init {
             cluster: self.cluster,
             shards,
             spares: self.spares,
+            gateways: self.gateways,
             client_names: self.client_name,
             http_login: self.http_login,
             cache_keys: self.cache_keys,
@@ -124,6 +138,9 @@ impl Init {
         let name = &config.nodes[0].name;
         println!("  waybill form --config cluster.toml --name {name}    # once, for a new cluster");
         println!("  waybill node --config cluster.toml --name {name}");
+        if config.gateway_only_ids().next().is_some() {
+            println!("A node that is only a gateway needs only the second of these.");
+        }
         if !config.spares.is_empty() {
             println!("A spare needs only the second of these.");
         }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::ValueEnum;
+use node::{Inheritance, Sequel};
 use tracing::Level;
 
 /// Tells a supervisor that starting the node again would do harm.
@@ -45,8 +46,8 @@ enum Format {
 }
 
 impl Args {
-    pub fn run(self) -> ExitCode {
-        self.log.run_node(&self.config, &self.name)
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        Ok(self.log.run_node(&self.config, &self.name, Sequel::prepare()?))
     }
 }
 
@@ -63,7 +64,12 @@ impl LogArgs {
         [format!("--log-level={}", self.log_level), format!("--log-format={}", format.get_name())]
     }
 
-    pub fn run_node(&self, config: &Path, name: &str) -> ExitCode {
+    pub fn run_node(
+        &self,
+        config: &Path,
+        name: &str,
+        (sequel, inheritance): (Sequel, Inheritance),
+    ) -> ExitCode {
         let (writer, flush_on_drop) = tracing_appender::non_blocking::NonBlockingBuilder::default()
             // A full disk or a stuck pipe must cost log lines, never heartbeats.
             .lossy(true)
@@ -76,11 +82,10 @@ impl LogArgs {
             Format::Text => log.init(),
             Format::Json => log.json().flatten_event(true).init(),
         }
-        let carry_out = node::Then::prepare();
-        let error = match node::run(config, name) {
+        let error = match node::run(config, name, inheritance) {
             Ok(then) => {
                 drop(flush_on_drop);
-                let Err(error) = carry_out(then) else { return ExitCode::SUCCESS };
+                let Err(error) = sequel.carry_out(then) else { return ExitCode::SUCCESS };
                 anstream::eprintln!("error: cannot run this program anew: {error}");
                 return ExitCode::FAILURE;
             }

@@ -1,17 +1,18 @@
-//! `waybill add-shards` and `remove-shards`: the next revision of the cluster file.
+//! `waybill add-shards`, `add-log-only` and `remove-shards`: the next revision of the cluster file.
 
 use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use cluster::{Config, NodeId, ShardId};
+use cluster::{Config, Node, NodeId, REPLICAS_MAX, ShardId};
 use monitor::words;
-use node::init;
+use node::init::{self, NewShards};
 
 use crate::fleet::machines;
-use crate::init::ShardArgs;
+use crate::init::{ShardArgs, USUAL_DATA, region};
 use crate::login::LoginArgs;
 use crate::rebalance;
+use crate::round_trips::RoundTripArgs;
 
 #[derive(clap::Args)]
 #[command(
@@ -23,6 +24,24 @@ pub struct Add {
     config: PathBuf,
     #[command(flatten)]
     shards: ShardArgs,
+}
+
+#[derive(clap::Args)]
+pub struct AddLogOnly {
+    /// The cluster file, which is changed. Its certificate folder must hold ca.key
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// A region that has no full replicas, and its hosts. One host can serve all shards
+    #[arg(long, value_name = "NAME=HOST,...", value_parser = region)]
+    region: (String, Vec<String>),
+    #[command(flatten)]
+    rtt: RoundTripArgs,
+    /// The client port. The next three are for other nodes, for HTTP and for cluster clients
+    #[arg(long, default_value_t = 6379)]
+    port: u16,
+    /// Each node keeps its log in a folder of its own name under this one [default: as for add-shards]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -42,8 +61,9 @@ impl Add {
         let (old, running) = init::load_to_revise(&self.config)?;
         let as_written = Config::parse(&Config::read(&self.config)?)?;
         let mut shards = self.shards.resolve(common_data_folder(&as_written))?;
-        for member in shards.regions.iter_mut().flat_map(|(_, members)| members) {
-            *member = seat_or_host(&running, member)?;
+        name_seats(&running, &mut shards)?;
+        if shards.log_only.is_none() && shards.regions.len() == REPLICAS_MAX - 1 {
+            shards.log_only = least_busy_log_only(&old, &shards);
         }
         let new = init::add_shards(&self.config, &old, &running, &shards)?;
         let added = Vec::from_iter(new.shard_ids().filter(|&shard| !old.has_shard(shard)));
@@ -55,6 +75,41 @@ impl Add {
             println!("Then form and start {names}, as the nodes of a new cluster are.");
         }
         println!("Then move slots to the new shards, with `waybill rebalance`.");
+        Ok(())
+    }
+}
+
+impl AddLogOnly {
+    pub fn run(self) -> Result<()> {
+        let (old, running) = init::load_to_revise(&self.config)?;
+        let as_written = Config::parse(&Config::read(&self.config)?)?;
+        let mut names = old.regions();
+        names.retain(|&it| it != self.region.0);
+        names.push(&self.region.0);
+        // The links among the other regions keep what the file says.
+        let links = self.rtt.among(&names)?.into_iter().filter(|([_, b], _)| b + 1 == names.len());
+        let mut fifth = NewShards {
+            regions: Vec::new(),
+            round_trips: links.map(|([a, b], ms)| (names[a].into(), names[b].into(), ms)).collect(),
+            log_only: Some(self.region),
+            count: None,
+            port: self.port,
+            data: self.data.or(common_data_folder(&as_written)).unwrap_or(USUAL_DATA.into()),
+        };
+        name_seats(&running, &mut fifth)?;
+        let new = init::add_log_only(&self.config, &old, &running, &fifth)?;
+        let gaining = Vec::from_iter(new.shard_ids().filter(|&it| old.hosts(it) != new.hosts(it)));
+        println!(
+            "Wrote revision {}, which adds a log-only voter to {}.",
+            new.revision,
+            words::shards(&gaining)
+        );
+        println!("{}", new.resilience());
+        println!("\nSend it to the nodes that run, with `waybill apply`.");
+        let joining = only_in(&new, &old);
+        if !joining.is_empty() {
+            println!("Then start {}, with no `waybill form`.", words::nodes(&new, &joining));
+        }
         Ok(())
     }
 }
@@ -89,6 +144,25 @@ fn describe_leavers(running: &Config, mut new: Config) {
             println!("{name} closes its connections, and becomes a spare.");
         }
     }
+}
+
+fn name_seats(running: &Config, shards: &mut NewShards) -> Result<()> {
+    let regions = shards.regions.iter_mut().chain(&mut shards.log_only);
+    for member in regions.flat_map(|(_, members)| members) {
+        *member = seat_or_host(running, member)?;
+    }
+    Ok(())
+}
+
+/// New shards should survive all that the others do, so they get log-only replicas on the nodes that have some.
+fn least_busy_log_only(config: &Config, new: &NewShards) -> Option<(String, Vec<String>)> {
+    let is_apart = |it: &&Node| new.regions.iter().all(|(region, _)| *region != it.region);
+    let nodes = config.node_ids().map(|it| &config.nodes[it]).filter(|it| it.log_only);
+    let mut nodes = Vec::from_iter(nodes.filter(is_apart));
+    nodes.sort_by_key(|it| it.shards.len());
+    let region = nodes.first()?.region.clone();
+    let names = nodes.iter().filter(|it| it.region == region).map(|it| it.name.clone());
+    Some((region.clone(), names.take(new.count()).collect()))
 }
 
 /// The file gives shards to seats, but an operator names machines.

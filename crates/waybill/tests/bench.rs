@@ -1,6 +1,7 @@
 //! `waybill bench` against a plain Redis, behaving well and tampered with.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -21,6 +22,8 @@ fn every_load_passes_on_a_correct_server() {
     for (load, class) in [
         ("hot-queue --rate 500", Class::Pop),
         ("hot-queue --closed --pipeline 3 --wait 2", Class::Pop),
+        ("whole-job --rate 200 --claim move --wait 2", Class::Booked),
+        ("whole-job --closed --claim group --count 3 --enqueue multi", Class::Booked),
         ("dispatch --rate 200 --lists 2 --burst 2", Class::Pickup),
         ("mixed --rate 2000 --keys 1000 --connections 16 --writes 30", Class::Read),
         ("mixed --rate 2000 --keys 1000 --connections 16 --small-keys --hot-queue 200", Class::Pop),
@@ -41,6 +44,48 @@ fn workers_finish_the_jobs_that_they_take_through_a_group_or_a_lease() {
         assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
         assert!(report.latency[&Class::Write][ALL].ok > 0, "{report}");
     }
+}
+
+#[test]
+fn every_form_of_the_whole_job_books_its_jobs_once() {
+    let cluster = TestCluster::start(2);
+    for form in [
+        "--rate 20",
+        "--rate 20 --enqueue multi --claim move",
+        "--rate 20 --claim group --tagged --route direct",
+        "--closed --count 3 --take-behind",
+        "--closed --count 3 --book-together",
+    ] {
+        let report =
+            cluster.bench(&format!("whole-job {form} --workers 16 --warmup 0 --duration 3"));
+        assert!(!report.failed && report.jobs.unwrap().popped > 0, "{report}");
+        assert!(report.latency[&Class::Booked][ALL].ok > 0, "{report}");
+    }
+}
+
+#[test]
+fn a_whole_job_without_its_hash_or_with_two_bookings_fails_the_run() {
+    let tamper = |command: &str| {
+        let (cluster, is_over) = (redis(), AtomicBool::new(false));
+        let mut client = cluster.client("us-east");
+        let script = format!("for _, key in ipairs(redis.call('KEYS', 'job:*')) do {command} end");
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    assert_eq!(client.call(&["EVAL", &script, "0"]).unwrap(), Reply::Nil);
+                }
+            });
+            let load = "whole-job --closed --claim move --workers 8 --warmup 0 --duration 2";
+            let report = cluster.bench(load);
+            is_over.store(true, Relaxed);
+            assert!(report.failed, "{report}");
+            report
+        })
+    };
+    assert!(tamper("redis.call('HDEL', key, 'body')").wrong_answers > 0);
+    let doubled =
+        "if redis.call('HGET', key, 'booked') then redis.call('HSET', key, 'booked', 2) end";
+    assert!(tamper(doubled).jobs.unwrap().duplicated > 0);
 }
 
 #[test]

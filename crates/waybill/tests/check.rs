@@ -18,6 +18,7 @@ fn run(adjust: impl FnOnce(&mut Local)) -> Report {
         program: WAYBILL.into(),
         seed: 1,
         shards: 2,
+        log_only: false,
         port: None,
         rtt: RoundTrips::uniform(30),
         wan: Default::default(),
@@ -63,6 +64,16 @@ fn waybill_keeps_every_promise_under_overlapping_faults() {
 }
 
 #[test]
+fn so_it_does_with_sick_nodes_and_full_disks() {
+    use Kind::*;
+    let report = run(|check| {
+        check.duration = Duration::from_secs(25);
+        check.faults = Some(vec![FullDisk, FullDisks, HungDisk, StrandNode]);
+    });
+    assert!(report.passed);
+}
+
+#[test]
 fn so_it_does_under_five_kinds_of_fault() {
     use Kind::*;
     let report = run(|check| {
@@ -96,6 +107,17 @@ fn so_it_does_for_clients_on_both_routes() {
     });
     assert!(report.passed);
     assert!(report.to_string().contains(" on the direct route"));
+}
+
+#[test]
+fn so_it_does_with_a_fifth_voter_that_keeps_only_the_log() {
+    use Kind::*;
+    let report = run(|check| {
+        check.log_only = true;
+        check.duration = Duration::from_secs(30);
+        check.faults = Some(vec![RegionAndNode, TwoRegions, LogOnlyDown, LogOnlyEmpty, Kill]);
+    });
+    assert!(report.passed);
 }
 
 #[test]

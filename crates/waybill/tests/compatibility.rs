@@ -300,6 +300,20 @@ fn tools_learn_what_they_need_about_the_server() {
 }
 
 #[test]
+fn the_slow_log_shows_a_script_as_it_was_sent() {
+    let cluster = TestCluster::start_with(1, |it| it.settings = "tuning.slow_after = '1ms'".into());
+    let mut client = cluster.client("ap");
+    for line in ["eval return(redis.call('incr',KEYS[1])) 1 n", "script load return(1)"] {
+        crate::common::call(&mut client, line);
+        let Reply::Array(records) = crate::common::call(&mut client, "slowlog get 1") else {
+            panic!()
+        };
+        let [Reply::Array(record)] = &records[..] else { panic!("{records:?}") };
+        assert_eq!(record[3], Reply::Array(line.split(' ').map(Reply::bulk).collect()));
+    }
+}
+
+#[test]
 fn slow_commands_are_logged_but_not_blocking_pops() {
     let cluster = TestCluster::start_with(1, |it| it.settings = "tuning.slow_after = '1ms'".into());
     let mut client = cluster.client("ap");

@@ -234,6 +234,61 @@ fn a_shard_on_a_new_host_and_on_old_nodes_takes_the_place_of_the_first() {
 }
 
 #[test]
+fn a_running_cluster_gains_a_log_only_voter_which_later_shards_get_too() {
+    let mut site = Site::found(4);
+    let mut client = site.connect(2, Some("app"));
+    set(&mut client, "k");
+    let add = format!("add-log-only --config cluster.toml --data data --port {}", site.port);
+    let refusal = site.run(&format!("{add} --region a=127.0.0.6")).unwrap_err();
+    assert!(refusal.contains("fifth region"), "{refusal}");
+    let printed = site.run(&format!("{add} --region e=127.0.0.6 --rtt a:e=5")).unwrap();
+    assert!(printed.contains("with 2 regions down") && printed.contains("start e-0"), "{printed}");
+    let login = format!("--user admin --password {}", site.passwords["admin"]);
+    eventually("the file", || site.run(&format!("apply --config cluster.toml {login}")).ok());
+    site.start("e-0", "cluster.toml", "e-0");
+    let is_healthy = || site.run("status --config cluster.toml --can-stop c-0 d-0").ok();
+    eventually("its vote", is_healthy);
+    ["c-0", "d-0"].iter().for_each(|node| site.kill(node));
+    set(&mut client, "k");
+
+    let regions = "--region a=a-0 --region b=b-0 --region c=c-0 --region d=d-0";
+    site.run(&format!("add-shards --config cluster.toml {regions}")).unwrap();
+    let config = cluster::Config::load(&site.path("cluster.toml")).unwrap();
+    assert_eq!(config.log_only_host(ShardId(1)), config.node_id("e-0").ok());
+}
+
+#[test]
+fn a_spare_takes_the_seat_of_a_log_only_voter() {
+    let site = Site::init_with(4, " --log-only e=127.0.0.6 --spares e=127.0.0.7");
+    site.edit(|file| format!("fleet.replace_after = '2s'\n{file}"));
+    let mut site = site.form_and_start(4);
+    site.run("form --config cluster.toml --name e-0").unwrap();
+    ["e-0", "e-spare-0"].iter().for_each(|name| site.start(name, "cluster.toml", name));
+    let mut client = site.connect(2, Some("app"));
+    set(&mut client, "k");
+    let can_stop_two = "status --config cluster.toml --can-stop c-0 d-0";
+    eventually("its vote", || site.run(can_stop_two).ok());
+    site.kill("e-0");
+    eventually("a start", || site.log("e-spare-0").contains("started as boot").then_some(()));
+    eventually("the spare's vote", || site.run(can_stop_two).ok());
+    ["c-0", "d-0"].iter().for_each(|node| site.kill(node));
+    set(&mut client, "k");
+}
+
+#[test]
+fn init_spreads_the_shards_over_the_log_only_hosts() {
+    let site = Site::init(1);
+    let four = "--region a=h1 --region b=h2 --region c=h3 --region d=h4";
+    let printed = site.run(&format!("init --dir x {four} --log-only e=h5,h6 --shards 6")).unwrap();
+    assert!(printed.contains("4 copies and a log in 5 regions"), "{printed}");
+    let config = cluster::Config::load(&site.path("x/cluster.toml")).unwrap();
+    let log_only = config.node_ids().map(|it| &config.nodes[it]).filter(|it| it.log_only);
+    assert!(log_only.map(|it| (&*it.name, it.shards.len())).eq([("e-0", 3), ("e-1", 3)]));
+    let refusal = site.run("init --dir y --region a=h1 --log-only e=h5").unwrap_err();
+    assert!(refusal.contains("four"), "{refusal}");
+}
+
+#[test]
 fn a_shard_that_was_added_on_nodes_that_then_restarted_can_be_excused() {
     let mut site = Site::found(2);
     set(&mut site.connect(2, Some("app")), "k");
@@ -322,8 +377,9 @@ fn a_new_cluster_has_this_releases_level_though_its_file_names_none() {
     eventually("a write", || (call(&mut client, "SET key 1") == Reply::OK).then_some(()));
     let login =
         format!("--config cluster.toml --user admin --password {}", site.passwords["admin"]);
-    let told = eventually("the level", || site.run(&format!("upgrade {login}")).ok());
-    assert!(told.starts_with(&format!("Runs at level {level}")), "{told}");
+    // A write needs only a majority, and the level rises once every replica has been heard.
+    let is_raised = |told: &String| told.starts_with(&format!("Runs at level {level}"));
+    eventually("the level", || site.run(&format!("upgrade {login}")).ok().filter(is_raised));
 
     site.edit(|file| line + &file);
     site.reload("a-0", "`least_level` cannot be raised");
@@ -980,6 +1036,17 @@ fn with_one_of_three_regions_down_a_node_restarts_only_on_a_trusted_disk() {
 fn the_chart_lets_no_drain_go_by_readiness_alone() {
     let chart = include_str!("../../../deploy/helm/templates/nodes.yaml");
     assert!(chart.contains("\n  maxUnavailable: 0\n") && !chart.contains("AlwaysAllow"));
+}
+
+#[test]
+fn the_charts_pause_before_a_stop_leaves_a_node_its_75_seconds() {
+    let chart = include_str!("../../../deploy/helm/templates/nodes.yaml");
+    let number_after = |words: &str| -> u32 {
+        let rest = chart.split_once(words).expect(words).1;
+        rest[..rest.find(|it: char| !it.is_ascii_digit()).unwrap()].parse().unwrap()
+    };
+    let pause = number_after(r#"preStop: { exec: { command: [sleep, ""#);
+    assert!(pause > 0 && number_after("terminationGracePeriodSeconds: ") >= pause + 75);
 }
 
 /// `scripts/check-deploy` renders the chart, and grows and restores a cluster in this way.

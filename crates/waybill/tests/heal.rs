@@ -103,7 +103,7 @@ fn assert_served_elsewhere(report: &Value) {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// A container's limit counts resident memory. `ulimit` would also count the address space that scripts reserve.
+/// A container's limit counts resident memory.
 fn assert_memory_within(cluster: &TestCluster, most_bytes: u64) {
     for node in cluster.nodes().unwrap() {
         let status =

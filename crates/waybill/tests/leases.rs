@@ -32,6 +32,29 @@ fn park(cluster: &TestCluster, node: &str, line: &str) -> Client {
 }
 
 #[test]
+fn a_worker_of_several_queues_is_woken_by_any_of_them() {
+    let cluster = TestCluster::start(2);
+    let mut producer = cluster.client("eu");
+    let take = "wb.take {j}high {j}h 60000 or {j}low {j}l block 0";
+    for (line, list, taken) in [
+        ("rpush {j}low load", "{j}low", "{j}l"),
+        ("rpush {j}high load", "{j}high", "{j}h"),
+        ("wb.later {j}l 200 load", "{j}low", "{j}l"),
+    ] {
+        let mut worker = park(&cluster, "ap", take);
+        call(&mut producer, line);
+        let reply = worker.receive().unwrap();
+        let [Reply::Integer(token), rest @ ..] = items(&items(&reply)[0]) else {
+            panic!("{reply:?}")
+        };
+        let [item, list_name, stream] = ["load", list, taken].map(Reply::bulk);
+        assert_eq!(rest, [item, Reply::Integer(1), list_name, stream]);
+        assert_eq!(call(&mut worker, &format!("wb.done {taken} {token}")), Reply::OK);
+    }
+    cluster.assert_replicas_agree();
+}
+
+#[test]
 fn time_alone_brings_a_job_to_a_worker_in_another_region() {
     let cluster = TestCluster::start(1);
     let mut first = cluster.client("eu");

@@ -8,6 +8,7 @@ mod check;
 mod cluster_address;
 mod command_line;
 mod common;
+mod compaction;
 mod compatibility;
 mod crossings;
 mod databases;
@@ -17,6 +18,8 @@ mod disks;
 mod events;
 mod follow_ups;
 mod functions;
+mod gateway_nodes;
+mod gateways;
 #[path = "../../keyspace/tests/support/generate.rs"]
 mod generate;
 mod guarantees;
@@ -42,9 +45,11 @@ mod scripts;
 mod seats;
 mod seeing;
 mod serve;
+mod sick_nodes;
 mod sockets;
 mod straggler;
 mod streams;
+mod teams;
 
 #[allow(clippy::single_component_path_imports, reason = "`generate` looks for it here")]
 use keyspace;

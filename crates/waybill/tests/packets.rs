@@ -7,6 +7,7 @@ use std::net::UdpSocket;
 use crate::common::watching::{await_status, draw_page, get, metric, status};
 use crate::common::{TestCluster, call, eventually};
 use lab::local::{Impairment, REGIONS};
+use rand::distr::{Alphanumeric, SampleString};
 use resp::Reply;
 
 /// A metric of the link from one region's node to another's.
@@ -129,7 +130,8 @@ fn blocked_udp_falls_back_to_tcp_and_returns() {
 fn the_padding_that_warms_tcp_up_is_not_taken_for_messages() {
     let cluster = start_on_quic();
     let mut client = cluster.client("eu");
-    let write = format!("SET big {}", "x".repeat(100_000));
+    // One letter would be compressed to almost nothing.
+    let write = format!("SET big {}", Alphanumeric.sample_string(&mut rand::rng(), 100_000));
     while of_link(&cluster, "peer_udp_bytes_total", "eu", "ap") < 6e6 {
         assert_eq!(call(&mut client, &write), Reply::OK);
     }

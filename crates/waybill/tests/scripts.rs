@@ -404,7 +404,7 @@ fn scripts_that_once_stopped_a_shard_get_an_error() {
     assert_eq!(say(&mut client, &["set", "k", "1"]), Reply::OK);
 }
 
-/// No script is known to end a process. But a node that is short of address space dies in its first.
+/// No script is known to end a process. But a node that is short of memory dies in one that needs more.
 #[cfg(target_os = "linux")]
 mod deadly {
     use std::fs::{self, File};
@@ -415,32 +415,50 @@ mod deadly {
     use super::*;
 
     const REGIONS: [&str; 4] = ["us-east", "us-west", "eu", "ap"];
-    const ADDRESS_SPACE: u64 = 4 << 30;
-    const PUSH: &str = "return redis.call('rpush', 'jobs', 'by script')";
+    const SPARE_BYTES: u64 = 16 << 20;
+    const PUSH: &str = "local ballast = string.rep(string.rep('x', 1000), 17000) \
+        return redis.call('rpush', 'jobs', 'by script')";
 
     fn node_in(cluster: &TestCluster, region: &str) -> lab::Node {
         cluster.nodes().unwrap().into_iter().find(|node| node.region == region).unwrap()
     }
 
-    fn doom(cluster: &TestCluster, region: &str) {
+    fn limit(cluster: &TestCluster, region: &str, resource: Resource, bytes: u64) {
         let pid = Pid::from_raw(node_in(cluster, region).pid.unwrap() as i32);
-        let limit = Rlimit { current: Some(ADDRESS_SPACE), maximum: Some(ADDRESS_SPACE) };
-        prlimit(pid, Resource::As, limit).unwrap();
+        prlimit(pid, resource, Rlimit { current: Some(bytes), maximum: Some(bytes) }).unwrap();
+    }
+
+    fn address_space(cluster: &TestCluster, region: &str) -> u64 {
+        let path = format!("/proc/{}/statm", node_in(cluster, region).pid.unwrap());
+        let pages: u64 =
+            fs::read_to_string(path).unwrap().split(' ').next().unwrap().parse().unwrap();
+        pages * rustix::param::page_size() as u64
+    }
+
+    fn doom(cluster: &TestCluster, region: &str) {
+        limit(cluster, region, Resource::As, address_space(cluster, region) + SPARE_BYTES);
     }
 
     fn has_died(cluster: &TestCluster, region: &str) -> bool {
-        cluster.log(&node_in(cluster, region).name).contains("address space")
+        let log = cluster.log(&node_in(cluster, region).name);
+        log.contains("refused memory for scripts") || log.contains("memory allocation of")
     }
 
-    /// Starts a node that has died, as short of memory as before. Returns the table for the call
-    /// that its log names.
+    /// Returns the table for the call that a dead node's log names at its next start. That start is
+    /// made on a copy of the cluster, since the node now has the memory to finish the call.
     fn table_from_log(cluster: &TestCluster, region: &str) -> String {
-        let path = cluster.dir().join("restart.log");
+        let folder = tempfile::tempdir().unwrap();
+        let (copy, path) = (folder.path().join("copy"), folder.path().join("restart.log"));
+        assert!(
+            Command::new("cp").arg("-a").args([cluster.dir(), &copy]).status().unwrap().success()
+        );
+        let config = copy.join(cluster.config_path().file_name().unwrap());
+        let [from, to] = [cluster.dir(), &copy].map(|it| it.to_str().unwrap());
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace(from, to)).unwrap();
         let log = File::create(&path).unwrap();
-        let limited = format!("ulimit -v {} && exec \"$@\"", ADDRESS_SPACE >> 10);
-        let mut node = Command::new("sh")
-            .args(["-c", &limited, "sh", crate::common::WAYBILL, "node", "--config"])
-            .arg(cluster.config_path())
+        let mut node = Command::new(crate::common::WAYBILL)
+            .args(["node", "--config"])
+            .arg(config)
             .args(["--name", &node_in(cluster, region).name])
             .stdin(Stdio::null())
             .stderr(log)
@@ -464,12 +482,11 @@ mod deadly {
     }
 
     #[test]
-    fn scripts_run_under_a_limit_on_the_data_segment() {
+    fn scripts_run_under_limits_on_the_data_segment_and_the_address_space() {
         let cluster = TestCluster::start(1);
         for region in REGIONS {
-            let pid = Pid::from_raw(node_in(&cluster, region).pid.unwrap() as i32);
-            let limit = Rlimit { current: Some(1500 << 20), maximum: Some(1500 << 20) };
-            prlimit(pid, Resource::Data, limit).unwrap();
+            limit(&cluster, region, Resource::Data, 1500 << 20);
+            limit(&cluster, region, Resource::As, address_space(&cluster, region) + (1 << 30));
         }
         let mut client = patient_client(&cluster, "eu");
         let script = "return #string.rep(string.rep('x', 1000), ARGV[1])";
@@ -479,7 +496,7 @@ mod deadly {
         }
     }
 
-    /// Follows "Getting a shard past a hostile script" in docs/scripting.md.
+    /// Follows "Getting a shard past a hostile script" in docs/reference/scripting.md.
     #[test]
     fn the_operator_gets_a_shard_past_a_script_that_ends_its_nodes() {
         let cluster = TestCluster::start(1);
@@ -522,6 +539,11 @@ mod deadly {
         doom(&cluster, "ap");
         let reply = say(&mut patient_client(&cluster, "eu"), &["eval", PUSH, "0"]);
         assert_eq!(reply, Reply::Integer(1));
+        // On a busy machine, another replica may have given that answer.
+        let mut reader = patient_client(&cluster, "eu");
+        call(&mut reader, "readonly");
+        let has_run = |it: Reply| (it == Reply::Integer(1)).then_some(());
+        eventually("eu to finish the call", || has_run(call(&mut reader, "llen jobs")));
         eventually("a death", || has_died(&cluster, "ap").then_some(()));
         cluster.kill("all").unwrap();
         let before = fs::read_to_string(cluster.config_path()).unwrap();

@@ -41,6 +41,25 @@ fn refusal(folder: &TempDir, words: &str) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+/// A container's first process gets only the signals that it handles, so to die of one is not enough.
+#[test]
+fn a_node_that_has_yet_to_serve_handles_a_signal_to_stop() {
+    for words in ["serve --dir .", "node --config cluster.toml --name dev"] {
+        for signal in ["TERM", "INT"] {
+            let folder = TempDir::new().unwrap();
+            let file = folder.path().join("cluster.toml");
+            assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
+            let mut server = Server(waybill(&folder, words).spawn().unwrap());
+            // This opens once the node reads its file, and keeps the node there.
+            let _pipe = fs::File::options().write(true).open(&file).unwrap();
+            let kill = format!("kill -{signal} {}", server.0.id());
+            assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+            let status = eventually("its end", || server.0.try_wait().unwrap());
+            assert_eq!(status.code(), Some(0), "{words}: {status}");
+        }
+    }
+}
+
 #[test]
 fn its_data_outlives_a_kill_and_a_change_of_options() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());

@@ -22,7 +22,7 @@ fn unclaimed(client: &mut Client, key: &str) -> Vec<Reply> {
 
 /// Sends `request`, and returns once the reply has arrived, without reading it.
 fn ask(cluster: &TestCluster, request: &str) -> TcpStream {
-    let mut socket = cluster.socket("eu");
+    let mut socket = cluster.patient_socket("eu");
     socket.write_all(request.as_bytes()).unwrap();
     socket.peek(&mut [0]).unwrap();
     socket
@@ -32,22 +32,29 @@ fn ask(cluster: &TestCluster, request: &str) -> TcpStream {
 fn a_pop_is_in_doubt_exactly_if_its_client_left_the_reply_unread() {
     for tls in [false, true] {
         let cluster = TestCluster::start_with(1, |options| options.tls = tls);
-        let mut producer = cluster.client("eu");
-        let big = "x".repeat(8 << 20);
-        call(&mut producer, &format!("RPUSH read 1 2 3 {big}"));
-
-        call(&mut cluster.client("eu"), "LPOP read");
-        for last_words in ["QUIT", "BLPOP empty 0"] {
+        // On a busy machine, a write with no hold may rightly get `UNKNOWN`.
+        let connect = || {
             let mut client = cluster.client("eu");
-            call(&mut client, "LPOP read");
+            client.set_timeout(Duration::from_secs(90)).unwrap();
+            assert_eq!(call(&mut client, "WB.HOLD 80000"), Reply::OK);
+            client
+        };
+        let mut producer = connect();
+        let big = "x".repeat(8 << 20);
+        assert_eq!(call(&mut producer, &format!("RPUSH read 1 2 3 {big}")), Reply::Integer(4));
+
+        assert_eq!(call(&mut connect(), "LPOP read"), Reply::bulk("1"));
+        for (item, last_words) in [("2", "QUIT"), ("3", "BLPOP empty 0")] {
+            let mut client = connect();
+            assert_eq!(call(&mut client, "LPOP read"), Reply::bulk(item));
             client.queue(&last_words.split(' ').collect::<Vec<_>>());
             client.flush().unwrap();
         }
-        assert_eq!(call(&mut cluster.client("eu"), "LPOP read"), Reply::bulk(&big));
+        assert!(call(&mut connect(), "LPOP read") == Reply::bulk(&big), "it is not the large item");
 
         let mut expected = Vec::new();
         if !tls {
-            call(&mut producer, "RPUSH unread closed shut-down");
+            assert_eq!(call(&mut producer, "RPUSH unread closed shut-down"), Reply::Integer(2));
             drop(ask(&cluster, "LPOP unread\r\n"));
             // As redis-py leaves: an orderly end of input, and only then the reset.
             ask(&cluster, "LPOP unread\r\n").shutdown(Shutdown::Both).unwrap();
@@ -94,10 +101,10 @@ fn a_worker_that_hangs_and_then_dies_leaves_its_unread_jobs_in_doubt() {
     }
 }
 
-/// A proxy whose kernel still retries has read the reply, and keeps its connection to the node open.
+/// A proxy whose kernel still retries has read the reply, and keeps its connection to the node open. So does one whose
+/// worker is busy with the job, which must not be listed. Only the proxy's reset tells the two apart.
 #[test]
-#[should_panic(expected = "the job is in no ledger")]
-fn known_bug_a_job_that_a_proxy_cannot_pass_on_is_listed_only_when_the_proxy_gives_up() {
+fn limit_a_dead_worker_behind_a_proxy_looks_like_a_busy_one_until_the_proxy_gives_up() {
     let cluster = TestCluster::start(1);
     let [mut operator, mut proxy] = [(); 2].map(|()| cluster.client("eu"));
     for client in [&mut operator, &mut proxy] {
@@ -107,9 +114,7 @@ fn known_bug_a_job_that_a_proxy_cannot_pass_on_is_listed_only_when_the_proxy_giv
     assert_eq!(call(&mut proxy, "LPOP jobs"), Reply::bulk("job"));
     // With its drop-in, HAProxy would have reset the connection by the end of this.
     call(&mut operator, "BLPOP empty 8");
-    let listed = unclaimed(&mut operator, "jobs");
-    assert!(!listed.is_empty(), "the job is in no ledger");
-    assert_eq!(listed, [Reply::bulk("job")]);
+    assert_eq!(unclaimed(&mut operator, "jobs"), []);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
 use resp::{Protocol, Reply};
 
+use crate::intents::{Ask, Discard, Judge, Part, Settle};
 use crate::{Malformed, Op, Time};
 
 /// Names one attempt at a request. No two attempts share a name.
@@ -212,6 +213,9 @@ pub struct Loan {
     /// If the shard is full, the bytes that the request may add to these keys.
     #[prost(uint64, optional, tag = "6")]
     pub room: Option<u64>,
+    /// Who sends these keys' notifications. Present from level 4 on, while those are turned on.
+    #[prost(message, optional, tag = "17")]
+    pub roster: Option<crate::Roster>,
 }
 
 /// The terms on which the deciding shard runs a request.
@@ -251,6 +255,9 @@ pub struct Value {
     /// The holder need not announce an end of the old value, since that was replaced in time or its end has been announced.
     #[prost(bool, tag = "5")]
     pub settles_end: bool,
+    /// The expiry that is packed, if a [part](crate::intents) has counted that from its own time. It may yet be put off.
+    #[prost(uint64, optional, tag = "6")]
+    pub given_life: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -345,18 +352,40 @@ pub enum Step {
     /// Keeps new holds away for a flush that has waited since this time. It is put off until there are none.
     #[prost(message, tag = "6")]
     Bar(Time),
+    #[prost(message, tag = "7")]
+    Part(Part),
+    #[prost(message, tag = "8")]
+    Settle(Settle),
+    #[prost(message, tag = "9")]
+    Discard(Discard),
+    #[prost(message, tag = "10")]
+    Ask(Ask),
+    #[prost(message, tag = "11")]
+    Judge(Judge),
 }
 
 #[derive(Message)]
 struct StepFrame {
-    #[prost(oneof = "Step", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "Step", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
     step: Option<Step>,
 }
 
 impl Step {
     pub(crate) fn decode(bytes: Bytes) -> Result<Step, Malformed> {
-        let step = StepFrame::decode(bytes)?.step.filter(|it| is_slot(it.anchor()));
+        let step = StepFrame::decode(bytes)?.step.filter(Step::is_sound);
         step.ok_or(Malformed::Content("an unknown step of a request across shards"))
+    }
+
+    fn is_sound(&self) -> bool {
+        match self {
+            Step::Part(it) => it.is_sound(),
+            Step::Settle(it) => it.rulings.iter().all(|it| it.part.is_sound()),
+            Step::Discard(Discard { parts, .. }) | Step::Ask(Ask { parts }) => {
+                parts.iter().all(|it| it.is_sound())
+            }
+            Step::Judge(it) => it.cases.iter().all(|it| it.is_sound()),
+            _ => is_slot(self.anchor()),
+        }
     }
 
     pub fn anchor(&self) -> u32 {
@@ -365,13 +394,14 @@ impl Step {
             Step::Release(it) | Step::Inquire(it) => it.anchor,
             Step::Forget(it) => it.anchor,
             Step::Peek(it) => it.anchor,
-            Step::Bar(_) => 0,
+            Step::Part(it) => it.home().into(),
+            Step::Bar(_) | Step::Settle(_) | Step::Discard(_) | Step::Ask(_) | Step::Judge(_) => 0,
         }
     }
 
     /// The slot by which it is routed, unless it goes to the shard of its keys.
     pub fn slot(&self) -> Option<u16> {
-        (!matches!(self, Step::Hold(_) | Step::Release(_) | Step::Bar(_)))
+        matches!(self, Step::Forget(_) | Step::Peek(_) | Step::Inquire(_) | Step::Part(_))
             .then(|| self.anchor() as u16)
     }
 

@@ -14,6 +14,10 @@ volumeMounts:
   - { name: data, mountPath: /var/lib/waybill }
 {{- end }}
 
+{{- define "waybill.resources" -}}
+{{ toJson (ternary .root.Values.logOnly.resources .root.Values.resources (default false .region.logOnly)) }}
+{{- end }}
+
 {{- define "waybill.pod" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false
@@ -48,7 +52,7 @@ secret:
 
 {{- define "waybill.claim" -}}
 accessModes: [ReadWriteOnce]
-resources: { requests: { storage: {{ .root.Values.storage.size }} } }
+resources: { requests: { storage: {{ if .size }}{{ .size }}{{ else if .region.logOnly }}{{ .root.Values.logOnly.storageSize }}{{ else }}{{ .root.Values.storage.size }}{{ end }} } }
 {{- with .root.Values.storage.className }}
 storageClassName: {{ . | quote }}
 {{- end }}
@@ -59,5 +63,6 @@ storageClassName: {{ . | quote }}
 {{- $names := list }}
 {{- range until (int .nodes) }}{{ $names = append $names (printf "%s-%d" $.name .) }}{{ end }}
 {{- range until (int .spares) }}{{ $names = append $names (printf "%s-spare-%d" $.name .) }}{{ end }}
+{{- range until (int .gateways) }}{{ $names = append $names (printf "%s-gateway-%d" $.name .) }}{{ end }}
 {{- toJson $names }}
 {{- end }}

@@ -27,7 +27,7 @@ spec:
         - name: form
           args: [form, --config, /etc/waybill/cluster.toml, --name, {{ $node }}]
           # As much as the node's, so that the volume is made where the node can run.
-          resources: {{ toJson $.Values.resources }}
+          resources: {{ include "waybill.resources" $both }}
           {{- include "waybill.container" $both | nindent 10 }}
       volumes:
         - {{ include "waybill.config" $both | indent 10 | trim }}

@@ -51,10 +51,12 @@ func enqueue(client *asynq.Client, name string) {
 }
 
 func main() {
-	redis, err := asynq.ParseRedisURI(os.Getenv("REDIS_URL"))
+	parsed, err := asynq.ParseRedisURI(os.Getenv("REDIS_URL"))
 	if err != nil {
 		log.Fatal(err)
 	}
+	redis := parsed.(asynq.RedisClientOpt)
+	redis.ReadTimeout = 700 * time.Second
 	if len(os.Args) > 1 && os.Args[1] == "features" {
 		tryFeatures(redis)
 	}

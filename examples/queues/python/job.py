@@ -7,7 +7,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from redis import ConnectionError, Redis
+from redis.backoff import ConstantBackoff
+from redis.retry import Retry
+
 URL = os.environ["REDIS_URL"]
+# redis-py must wait for a reply for longer than the hold.
+PATIENT_URL = URL.partition("?")[0] + "?socket_timeout=700"
 FOLDER = Path(os.environ["JOB_FOLDER"])
 DELAY_SECONDS = 2
 PRODUCER_THREADS = 25
@@ -15,6 +21,11 @@ PRODUCER_THREADS = 25
 
 class FirstAttempt(Exception):
     pass
+
+
+def reconnecting():
+    """A worker's client, which goes on by itself after its node has restarted."""
+    return Redis.from_url(PATIENT_URL, retry=Retry(ConstantBackoff(1), 700, (ConnectionError,)))
 
 
 def record(event, name):

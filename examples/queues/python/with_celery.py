@@ -7,10 +7,12 @@ from celery import Celery
 import job
 
 app = Celery("example", broker=job.URL, backend=job.URL)
+app.conf.redis_socket_timeout = 700
 # A worker that reconnects puts its tasks back under a WATCH of this record, so no other may write to it.
 app.conf.broker_transport_options = {
     f"{key}_key": f"{key}-{os.environ['REGION']}" for key in ["unacked", "unacked_index", "unacked_mutex"]
 }
+app.conf.broker_transport_options["socket_timeout"] = 700
 
 
 @app.task(name="perform", autoretry_for=[job.FirstAttempt], default_retry_delay=1)

@@ -7,7 +7,7 @@ from dramatiq.brokers.redis import RedisBroker
 
 import job
 
-dramatiq.set_broker(RedisBroker(url=job.URL))
+dramatiq.set_broker(RedisBroker(client=job.reconnecting()))
 
 
 @dramatiq.actor(max_retries=1, min_backoff=1000, max_backoff=1000)

@@ -4,7 +4,7 @@ from huey import RedisHuey
 
 import job
 
-huey = RedisHuey("example", url=job.URL)
+huey = RedisHuey("example", url=job.PATIENT_URL)
 
 
 @huey.task(retries=1, retry_delay=1)

@@ -1,13 +1,14 @@
-"""RQ. Work with `rq worker --with-scheduler --url $REDIS_URL`, and produce by running this file."""
+"""RQ. Run this file with `work` to work, and with nothing to produce."""
 
+import sys
 from datetime import timedelta
 
 from redis import Redis
-from rq import Queue, Retry
+from rq import Queue, Retry, Worker
 
 import job
 
-queue = Queue(connection=Redis.from_url(job.URL))
+queue = Queue(connection=Redis.from_url(job.PATIENT_URL))
 
 
 def enqueue(name):
@@ -19,4 +20,7 @@ def enqueue(name):
 
 
 if __name__ == "__main__":
-    job.produce(enqueue)
+    if sys.argv[1:] == ["work"]:
+        Worker(["default"], connection=job.reconnecting()).work(with_scheduler=True)
+    else:
+        job.produce(enqueue)

@@ -6,6 +6,9 @@ require "sidekiq"
 FOLDER = ENV.fetch("JOB_FOLDER")
 PRODUCER_THREADS = 25
 
+Sidekiq.configure_server { |config| config.redis = {network_timeout: 700} }
+Sidekiq.configure_client { |config| config.redis = {network_timeout: 700, size: PRODUCER_THREADS} }
+
 # Only to shorten the run: Sidekiq would otherwise look for due jobs every 20 s or so.
 Sidekiq.options[:poll_interval_average] = 1
 
@@ -37,7 +40,6 @@ rescue => error
 end
 
 if $PROGRAM_NAME == __FILE__
-  Sidekiq.redis = {size: PRODUCER_THREADS}
   names = Queue.new
   PRODUCER_THREADS.times { Thread.new { loop { enqueue(names.pop) } } }
   $stdin.each_line(chomp: true) { |name| names << name }

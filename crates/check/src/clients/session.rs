@@ -186,7 +186,8 @@ impl<'a> Session<'a> {
         self.send_on_same(vec![format!("SUBSCRIBE {channel}")])[0].is_success()
     }
 
-    /// Records, as the answer, every message that has come, and then [`record::UNSUBSCRIBED`] if that came too.
+    /// Records, as the answer, every message that has come, and then [`record::UNSUBSCRIBED`] if that came too, or
+    /// [`record::TIMED_OUT`].
     pub fn unsubscribe(&mut self, channel: &str) {
         let Some(Connection { node, opened, writes: mut socket, .. }) = self.connections.pop()
         else {
@@ -197,7 +198,16 @@ impl<'a> Session<'a> {
         socket.queue(&["UNSUBSCRIBE", channel]);
         // A subscriber that has been disconnected may still have messages to read.
         _ = socket.flush();
-        while let Ok(notice) = socket.receive().map(record::answer) {
+        loop {
+            let notice = match socket.receive() {
+                Ok(notice) => record::answer(notice),
+                Err(error) => {
+                    use std::io::ErrorKind::{TimedOut, WouldBlock};
+                    let is_open = matches!(error.kind(), TimedOut | WouldBlock);
+                    heard.extend(is_open.then(|| Answer::Text(record::TIMED_OUT.into())));
+                    break;
+                }
+            };
             match notice.items() {
                 [Answer::Text(kind), _, message] if kind == "message" => {
                     heard.push(message.clone())

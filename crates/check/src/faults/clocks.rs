@@ -8,9 +8,9 @@ use lab::local::REGIONS;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::shim::Knob;
 use super::{Act, DAY_MILLIS};
 use crate::record::{MILLISECOND, WrongClocks};
+use lab::local::shim::Knob;
 
 /// In milliseconds. Errors about the size of a commit are the hardest to notice.
 const ERRORS: [i64; 5] = [20, 60, 200, 600, 4000];

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::shim::{Disk, Knob};
 use super::{Act, Shim};
+use lab::local::shim::{Disk, Knob};
 
 /// Long enough for a node that acknowledged unsynced writes to acknowledge some that it lost.
 const LAST_GASP: Duration = Duration::from_millis(400);
@@ -61,6 +61,17 @@ impl Act<'_> {
         let has_stopped = self.injector.pid(self.node)?.is_none();
         self.window.remark = if has_stopped { "it stopped" } else { "it ran on" }.into();
         self.remark_if_unfelt(struck)?;
+        self.revive()
+    }
+
+    pub(super) fn fill_disks_of_shard(&mut self) -> Result<()> {
+        let replicas = lab::local::REGIONS.map(|region| format!("{region}-{}", self.strike.shard));
+        let target = replicas.join(",");
+        self.aim_at(&target);
+        self.cluster.break_disks(&target, Disk::Full)?;
+        self.hold();
+        self.cluster.break_disks(&target, Disk::Sound)?;
+        // One that another fault has started meanwhile may have found no room for that.
         self.revive()
     }
 

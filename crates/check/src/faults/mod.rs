@@ -6,11 +6,11 @@
 mod ambushes;
 mod clocks;
 mod disks;
+mod log_only;
 mod network;
 mod pressure;
 mod processes;
 mod schedule;
-mod shim;
 mod watch;
 
 use std::sync::{Mutex, RwLock};
@@ -18,6 +18,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use lab::local::shim::Disk;
+pub use lab::local::shim::Shim;
 use lab::local::{Cluster, Fault, REGIONS, RoundTrips};
 use lab::system::Interrupt;
 use rand::{RngExt, SeedableRng};
@@ -26,8 +28,6 @@ use rand_chacha::ChaCha8Rng;
 use self::ambushes::Step;
 use self::schedule::{Episode, Strike};
 pub use self::schedule::{Kind, Schedule};
-use self::shim::Disk;
-pub use self::shim::Shim;
 use crate::clients::Load;
 use crate::record::{Entry, Window};
 
@@ -116,6 +116,7 @@ impl<'a> Injector<'a> {
             Window { kind: strike.kind.name(), began: recorder.now(), ..Window::default() };
         let mut act =
             Act { injector: self, cluster: self.cluster, strike, region, node, random, window };
+        act.window.has_log_only = self.cluster.has_log_only();
         act.aim_at(node);
         act.perform()?;
         let wrong_clocks =
@@ -171,6 +172,7 @@ impl Act<'_> {
             Kind::CutRegion | Kind::LongCut => self.cut_region(),
             Kind::RovingCut => self.rove(),
             Kind::Line => self.form_line(),
+            Kind::StrandNode => self.strand_node(),
             Kind::CutLink => self.cut_link(),
             Kind::CutOutbound => self.cut_outbound(),
             Kind::CutInbound => self.cut_inbound(),
@@ -184,6 +186,8 @@ impl Act<'_> {
             Kind::Failover => self.fail_over(),
             Kind::SlowDisk => self.break_disk(Disk::Slow),
             Kind::FullDisk => self.break_disk(Disk::Full),
+            Kind::FullDisks => self.fill_disks_of_shard(),
+            Kind::HungDisk => self.break_disk(Disk::Hung),
             Kind::FailingDisk => self.break_disk(Disk::Failing),
             Kind::TornLog => self.cut_power(node),
             Kind::PowerLoss => self.cut_power("all"),
@@ -195,6 +199,10 @@ impl Act<'_> {
             Kind::MemoryLimit => self.fill_memory(),
             Kind::Overload => self.overload(),
             Kind::Starve => self.starve(),
+            Kind::RegionAndNode => self.kill_region_and_node(),
+            Kind::TwoRegions => self.cut_two_regions(),
+            Kind::LogOnlyDown => self.take_log_only_down(),
+            Kind::LogOnlyEmpty => self.empty_log_only(),
         }
     }
 

@@ -1,13 +1,13 @@
 //! Faults of the links between regions.
 
 use anyhow::{Result, ensure};
-use lab::local::{Fault, Impairment, REGIONS};
+use lab::local::{Fault, Impairment, LOG_ONLY_REGION, REGIONS};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Act;
 
-fn cut(region: &str, other: Option<&str>, one_way: bool) -> Fault {
+pub(super) fn cut(region: &str, other: Option<&str>, one_way: bool) -> Fault {
     Fault::Cut { region: region.to_owned(), other: other.map(str::to_owned), one_way }
 }
 
@@ -17,14 +17,14 @@ fn impair(region: &str, other: Option<&str>, how: Impairment) -> Fault {
 
 impl Act<'_> {
     /// Replaces this act's faults, and leaves those of others in force.
-    fn set_links(&self, faults: &[Fault]) -> Result<()> {
+    pub(super) fn set_links(&self, faults: &[Fault]) -> Result<()> {
         let mut all = self.injector.network.lock().unwrap();
         all.retain(|(owner, _)| *owner != self.strike.seed);
         all.extend(faults.iter().map(|fault| (self.strike.seed, fault.clone())));
         self.cluster.heal_except(&Vec::from_iter(all.iter().map(|(_, fault)| fault.clone())))
     }
 
-    fn hold_links(&mut self, faults: &[Fault]) -> Result<()> {
+    pub(super) fn hold_links(&mut self, faults: &[Fault]) -> Result<()> {
         self.set_links(faults)?;
         self.hold();
         self.set_links(&[])
@@ -53,8 +53,13 @@ impl Act<'_> {
     }
 
     pub(super) fn cut_inbound(&mut self) -> Result<()> {
-        let others = REGIONS.into_iter().filter(|&other| other != self.region);
+        let others =
+            REGIONS.into_iter().chain([LOG_ONLY_REGION]).filter(|&other| other != self.region);
         self.isolate(&Vec::from_iter(others.map(|other| cut(other, Some(self.region), true))))
+    }
+
+    pub(super) fn strand_node(&mut self) -> Result<()> {
+        self.hold_links(&[Fault::Strand { target: self.node.to_owned() }])
     }
 
     pub(super) fn cut_link(&mut self) -> Result<()> {
@@ -67,8 +72,11 @@ impl Act<'_> {
         let side = [self.region, REGIONS[self.strike.other]];
         self.aim_at("all");
         self.window.target = side.join("+");
-        self.window.isolated = REGIONS.map(str::to_owned).into();
-        let others = REGIONS.into_iter().filter(|region| !side.contains(region));
+        // A log-only node makes a majority of the other side.
+        let isolated = if self.window.has_log_only { &side[..] } else { &REGIONS };
+        self.window.isolated = isolated.iter().map(|&it| it.to_owned()).collect();
+        let others =
+            REGIONS.into_iter().chain([LOG_ONLY_REGION]).filter(|region| !side.contains(region));
         let cuts = others.flat_map(|other| side.map(|region| cut(region, Some(other), false)));
         self.hold_links(&Vec::from_iter(cuts))
     }

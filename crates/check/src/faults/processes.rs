@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use lab::local::{Cluster, free_ports};
 
 use super::Act;
-use super::shim::Shim;
 use super::watch::STARTED;
+use lab::local::shim::Shim;
 
 impl Act<'_> {
     pub(super) fn take_down(

@@ -49,6 +49,8 @@ pub enum Kind {
     /// The regions form a line, in which only the middle two reach a majority directly
     Line,
     CutLink,
+    /// A node loses its links to other regions, and keeps those to its neighbours
+    StrandNode,
     /// A region hears the others, but is not heard
     CutOutbound,
     /// A region is heard, but hears nothing
@@ -69,6 +71,10 @@ pub enum Kind {
     ForgedPackets,
     SlowDisk,
     FullDisk,
+    /// All disks of one shard are full
+    FullDisks,
+    /// No write or sync returns
+    HungDisk,
     /// Writes are dropped and syncs fail
     FailingDisk,
     /// One node loses power in the middle of a write
@@ -118,6 +124,14 @@ pub enum Kind {
     Failover,
     /// Only if asked for, to see the check fail: all disks of a shard go back in time
     RollBack,
+    /// With --log-only: a region is killed, and so is one node of another
+    RegionAndNode,
+    /// With --log-only: two regions are cut off, and then the other two instead
+    TwoRegions,
+    /// The log-only node is killed, paused or cut off
+    LogOnlyDown,
+    /// It comes back with an empty disk
+    LogOnlyEmpty,
 }
 
 impl Kind {
@@ -125,17 +139,24 @@ impl Kind {
         self.to_possible_value().expect("no kind is hidden").get_name().to_owned()
     }
 
-    pub fn for_waybill() -> Vec<Kind> {
+    pub fn for_waybill(has_log_only: bool) -> Vec<Kind> {
         Kind::value_variants()
             .iter()
             .copied()
             .filter(|kind| !matches!(kind, Kind::Failover | Kind::RollBack))
+            .filter(|kind| has_log_only || !kind.needs_log_only())
             .collect()
+    }
+
+    pub fn needs_log_only(self) -> bool {
+        use Kind::*;
+        matches!(self, RegionAndNode | TwoRegions | LogOnlyDown | LogOnlyEmpty)
     }
 
     pub fn needs_shim(self) -> bool {
         use Kind::*;
         matches!(self, SlowDisk | FullDisk | FailingDisk | TornLog | PowerLoss | Brownout)
+            || matches!(self, FullDisks | HungDisk | StrandNode)
             || self.skews_clock()
     }
 
@@ -154,8 +175,9 @@ impl Kind {
     /// Whether it may resume or restart a node outside its own region.
     fn reaches_other_processes(self) -> bool {
         use Kind::*;
-        matches!(self, KillTwo | PauseTwo | KillAll | PowerLoss | Brownout | RollBack)
+        matches!(self, KillTwo | PauseTwo | KillAll | PowerLoss | Brownout | RollBack | FullDisks)
             || matches!(self, AtSeal | AtStart | AtRejoin | AtCatchUp | AtInstall | AtCheckpoint)
+            || self == RegionAndNode
     }
 
     /// The promises allow a shard one such disk at a time.
@@ -163,18 +185,37 @@ impl Kind {
         use Kind::*;
         matches!(
             self,
-            FlippedBits | OldDisk | EmptyDisk | Replace | AtCatchUp | AtInstall | RollBack
+            FlippedBits
+                | OldDisk
+                | EmptyDisk
+                | Replace
+                | AtCatchUp
+                | AtInstall
+                | RollBack
+                | LogOnlyEmpty
         )
     }
 
     fn may_overlap(self, other: Kind) -> bool {
         let both = |is: fn(Kind) -> bool| is(self) && is(other);
         let is_pressure = |kind| matches!(kind, Kind::Overload | Kind::Starve | Kind::Failover);
-        // A brownout sets the state of every disk, and would end another fault of one.
+        // These set the state of several disks, and would end another fault of one.
+        let sets_many_disks = |kind| matches!(kind, Kind::Brownout | Kind::FullDisks);
         let sets_disks = |kind| {
-            matches!(kind, Kind::Brownout | Kind::SlowDisk | Kind::FullDisk | Kind::FailingDisk)
+            sets_many_disks(kind)
+                || matches!(
+                    kind,
+                    Kind::SlowDisk | Kind::FullDisk | Kind::FailingDisk | Kind::HungDisk
+                )
         };
-        if both(sets_disks) && [self, other].contains(&Kind::Brownout) {
+        if sets_disks(self)
+            && sets_disks(other)
+            && (sets_many_disks(self) || sets_many_disks(other))
+        {
+            return false;
+        }
+        // A replica that has lost its disk needs room for a copy.
+        if [self, other].contains(&Kind::FullDisks) && (self.loses_disk() || other.loses_disk()) {
             return false;
         }
         // A cold start just after every wall clock has stepped cannot tell the step from a long stop.
@@ -190,7 +231,10 @@ impl Kind {
         {
             return false;
         }
-        !(both(Kind::loses_disk) || both(Kind::skews_clock) || both(is_pressure))
+        !(both(Kind::loses_disk)
+            || both(Kind::needs_log_only)
+            || both(Kind::skews_clock)
+            || both(is_pressure))
     }
 }
 
@@ -296,9 +340,9 @@ mod tests {
 
     #[test]
     fn a_tour_takes_each_fault_to_each_region_once() {
-        let tour = Schedule::new(1, Kind::for_waybill(), 3, true);
+        let tour = Schedule::new(1, Kind::for_waybill(false), 3, true);
         let strikes: Vec<Strike> = tour.flat_map(|episode| episode.strikes).collect();
-        for kind in Kind::for_waybill() {
+        for kind in Kind::for_waybill(false) {
             let of_kind = strikes.iter().filter(|strike| strike.kind == kind);
             let mut regions: Vec<usize> = of_kind.map(|strike| strike.region).collect();
             regions.sort();
@@ -308,8 +352,9 @@ mod tests {
 
     #[test]
     fn a_seed_repeats_and_faults_overlap_with_at_most_one_lost_disk() {
-        let draw =
-            |seed| Vec::from_iter(Schedule::new(seed, Kind::for_waybill(), 3, false).take(500));
+        let draw = |seed| {
+            Vec::from_iter(Schedule::new(seed, Kind::for_waybill(false), 3, false).take(500))
+        };
         assert_eq!(draw(7), draw(7));
         assert_ne!(draw(7), draw(8));
         assert!(draw(7).iter().any(|episode| episode.strikes.len() == 4));

@@ -27,7 +27,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn pid(&self, node: &str) -> Result<Option<u32>> {
-        Ok(self.cluster.nodes()?.into_iter().find(|found| found.name == node).and_then(|n| n.pid))
+        Ok(self.cluster.voters()?.into_iter().find(|found| found.name == node).and_then(|n| n.pid))
     }
 
     /// Waits until a log says that its replica has started more than `before` times.
@@ -46,7 +46,7 @@ impl Injector<'_> {
     /// second disk must not be lost before the first has been replaced.
     pub(super) fn roll_call(&self) -> Result<bool> {
         let mut is_whole = true;
-        for node in self.cluster.nodes()? {
+        for node in self.cluster.voters()? {
             let has_started = || {
                 let log = self.log(&node.name);
                 !self.load.is_waybill || log.rfind(STARTED) > log.rfind(ASKING)
@@ -76,7 +76,7 @@ impl Injector<'_> {
     pub fn read_logs(&self) -> Result<()> {
         self.roll_call()?;
         let damaged = self.damaged.lock().unwrap();
-        for node in self.load.nodes.iter().map(|node| &node.name) {
+        for node in self.cluster.voters()?.iter().map(|node| &node.name) {
             let log = self.log(node);
             let excused = damaged.iter().filter(|&name| name == node).count();
             let repairs = log.lines().filter(|line| line.contains(DAMAGED)).skip(excused);

@@ -209,6 +209,7 @@ impl History {
             is_once: false,
             got_no_reply: false,
             is_behind_failure: false,
+            lacked_room: false,
             least_wait: 0,
         });
         op
@@ -228,6 +229,8 @@ impl History {
         self.ops[op].got_no_reply |= call.1 == Answer::Lost;
         self.ops[op].is_behind_failure =
             matches!(&call.1, Answer::Error(text) if text.contains("an earlier write"));
+        self.ops[op].lacked_room = self.ops[op].outcome == Outcome::Full
+            || matches!(&call.1, Answer::Error(text) if text.contains("found no room"));
         if !self.ops[op].is_done() {
             return;
         }

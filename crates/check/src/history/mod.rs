@@ -2,6 +2,8 @@
 
 mod interpret;
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::keys::Keys;
 use crate::record::{
-    self, Answer, Ask, Entry, Final, Holdup, Micros, Mode, SECOND, Story, Tie, Via, Window,
+    self, Answer, Ask, Entry, Final, Holdup, Micros, Mode, Plot, SECOND, Story, Tie, Via, Window,
 };
 
 /// An index into [`History::ops`].
@@ -70,6 +72,8 @@ pub struct Op {
     pub got_no_reply: bool,
     /// Its error says that it was refused only because of an earlier command of its connection.
     pub is_behind_failure: bool,
+    /// It got `OOM`, or the error that a possible retry gets in its place behind one.
+    pub lacked_room: bool,
     /// Its reply certainly came this long after it was sent. Zero if the wait was short.
     pub least_wait: Micros,
 }
@@ -83,6 +87,28 @@ pub struct Wait {
     pub line: u32,
     pub from: Micros,
     pub until: Micros,
+    /// From the sending to the answer of each other write across shards that named one of its keys.
+    pub rivals: Vec<Range<Micros>>,
+}
+
+fn rivals_of(batch: &record::Batch, peers: &[record::Batch]) -> Vec<Range<Micros>> {
+    let keys = |call: &record::Call| {
+        let commands = call.0.commands();
+        let keys =
+            commands.iter().filter_map(|it| history::Command::parse(it)).flat_map(|it| it.keys);
+        BTreeSet::from_iter(keys.map(String::from))
+    };
+    let own = BTreeSet::from_iter(batch.calls.iter().flat_map(keys));
+    let competes = |call: &&record::Call| {
+        let keys = keys(call);
+        !call.0.writes().is_empty() && keys.len() > 1 && !keys.is_disjoint(&own)
+    };
+    let others = peers.iter().filter(|it| !std::ptr::eq(*it, batch));
+    let mut rivals = Vec::from_iter(
+        others.flat_map(|it| it.calls.iter().filter(competes).map(|call| it.sent..call.2)),
+    );
+    rivals.sort_by_key(|it| it.start);
+    rivals
 }
 
 /// An operation's read or write of one version of a counter or a log.
@@ -223,7 +249,7 @@ impl History {
                 batch.client += self.offsets.0;
                 batch.node += self.offsets.1;
                 self.nodes.get(batch.node as usize).context("no header lists this node")?;
-                self.include(&batch, line);
+                self.include(&batch, line, &[]);
                 self.interpret(&batch, line)?;
             }
             Entry::Story(mut story) => {
@@ -231,8 +257,9 @@ impl History {
                     batch.client += self.offsets.0;
                     batch.node += self.offsets.1;
                     self.nodes.get(batch.node as usize).context("no header lists this node")?;
-                    self.include(batch, line);
                 }
+                let peers = if story.plot == Plot::Across { &story.batches[..] } else { &[] };
+                story.batches.iter().for_each(|batch| self.include(batch, line, peers));
                 self.stories.push((story, line));
             }
             Entry::Fault(window) => self.faults.push(window),
@@ -250,8 +277,8 @@ impl History {
         Ok(())
     }
 
-    /// Notes its waits, and widens the run's time and its count of clients.
-    fn include(&mut self, batch: &record::Batch, line: u32) {
+    /// Notes its waits, and widens the run's time and its count of clients. The keys of its `peers` span shards.
+    fn include(&mut self, batch: &record::Batch, line: u32, peers: &[record::Batch]) {
         for &record::Silence { call, flushed, from, until } in &batch.silences {
             // A read holds up the replies of the writes behind it. After anything else they have not been taken up.
             let rest = batch.calls.get(call..).unwrap_or_default();
@@ -266,7 +293,8 @@ impl History {
                 let last_reply = batch.calls[..call].iter().rfind(gives_time);
                 let from = from.min(last_reply.map_or(flushed, |it| it.2.max(flushed)));
                 let (node, mode, call) = (batch.node, batch.mode, rest[0].clone());
-                self.waits.push(Wait { node, mode, call, line, from, until });
+                let rivals = rivals_of(batch, peers);
+                self.waits.push(Wait { node, mode, call, line, from, until, rivals });
             }
         }
         self.clients = self.clients.max(batch.client + 1);

@@ -68,7 +68,8 @@ impl Judge<'_> {
     fn two_cuts(&mut self, cut: &Window, other: &Window) {
         let history = self.history;
         let (from, until) = (cut.from.max(other.from) + self.slack, cut.until.min(other.until));
-        if from >= until || cut.isolated == other.isolated || history.regions().len() > 4 {
+        let has_fifth = cut.has_log_only || history.regions().len() > 4;
+        if from >= until || cut.isolated == other.isolated || has_fifth {
             return;
         }
         for (id, op) in history.ops.iter().enumerate() {

@@ -2,6 +2,10 @@
 //!
 //! A busy machine breaks neither. A wait counts only for as long as its client saw an empty socket, and the
 //! time for which the node was held up is taken off it.
+//!
+//! A write that takes turns at held keys has 10 s in all, and still only 1.5 s at a stretch without a rival.
+
+use std::ops::Range;
 
 use super::timing::ANSWER_LIMIT;
 use super::{Judge, Promise};
@@ -12,6 +16,21 @@ use crate::record::{HOLD, MILLISECOND, Micros, Mode, SECOND};
 const ARRIVAL_ERROR: Micros = 100 * MILLISECOND;
 /// The least patient stock client gives a command up after this long.
 const LATE_AFTER: Micros = 2 * SECOND;
+/// The holds of a request across shards, and its place in a line, lapse this long after its last step.
+const HOLDS_LAST: Micros = 700 * MILLISECOND;
+const ALL_TURNS: Micros = 10 * SECOND;
+
+/// The parts of the wait in which no rival can have kept it in line.
+fn stretches_alone(wait: &Wait) -> Vec<Range<Micros>> {
+    let (mut stretches, mut from) = (Vec::new(), wait.from);
+    for rival in &wait.rivals {
+        stretches.push(from..rival.start.min(wait.until));
+        from = from.max(rival.end + HOLDS_LAST);
+    }
+    stretches.push(from..wait.until);
+    stretches.retain(|it| !it.is_empty());
+    stretches
+}
 
 fn hold(mode: Mode) -> Micros {
     if mode.holds() { HOLD } else { 0 }
@@ -31,19 +50,21 @@ impl Judge<'_> {
                 timeout => timeout.unwrap_or_default().as_micros() as Micros,
             };
             let limit = blocks_for + ANSWER_LIMIT.max(hold(wait.mode) + ARRIVAL_ERROR);
-            let length = wait.until - wait.from;
-            if length <= limit {
+            if wait.until - wait.from <= limit {
                 continue;
             }
             long += 1;
-            let held_up = self.held_up(wait);
-            if length > limit + held_up {
+            let whole = (wait.from..wait.until, limit.max(ALL_TURNS + ARRIVAL_ERROR));
+            let mut spans = stretches_alone(wait).into_iter().map(|it| (it, limit)).chain([whole]);
+            let late = spans.find(|(it, limit)| it.end - it.start > limit + self.held_up(wait, it));
+            if let Some((span, _)) = late {
+                let held_up = self.held_up(wait, &span);
                 self.verdicts.breach(Promise::AnswerTime, || {
                     format!(
                         "{} was silent for {} ms from {:.3} s, and held up for only {} ms: {:?} got {}, line {}",
                         history.nodes[wait.node as usize].0,
-                        length / MILLISECOND,
-                        history.seconds(wait.from),
+                        (span.end - span.start) / MILLISECOND,
+                        history.seconds(span.start),
                         held_up / MILLISECOND,
                         wait.call.0,
                         wait.call.1,
@@ -55,10 +76,10 @@ impl Judge<'_> {
         self.verdicts.saw(Promise::AnswerTime, long, "longer waits", 0);
     }
 
-    fn held_up(&self, wait: &Wait) -> Micros {
+    fn held_up(&self, wait: &Wait, span: &Range<Micros>) -> Micros {
         let holdups = self.history.holdups.get(&self.history.nodes[wait.node as usize].0);
         let overlap =
-            |from: Micros, until| wait.until.min(until).saturating_sub(wait.from.max(from));
+            |from: Micros, until| span.end.min(until).saturating_sub(span.start.max(from));
         holdups.into_iter().flatten().map(|it| it.length.min(overlap(it.from, it.until))).sum()
     }
 

@@ -5,7 +5,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Judge, Promise};
-use crate::history::{Kind, OpId, Outcome};
+use crate::history::{Kind, OpId};
 use crate::record::{MILLISECOND, Micros, Mode};
 
 /// An error waits this long for the rest of its pipeline. Only a strict one may take longer to arrive.
@@ -30,12 +30,8 @@ impl Judge<'_> {
                 let is_excused =
                     || op.is_dripped && !is_strict && (may_be_late || self.has_jumped_during(op));
                 match (self.took_effect(op), hole.filter(|_| !is_excused())) {
-                    (Some(false), None) if op.outcome == Outcome::Full => {
-                        _ = found_full.insert(scope, id)
-                    }
-                    (Some(false), _) if op.outcome != Outcome::Full => {
-                        _ = failed.entry(scope).or_insert(id)
-                    }
+                    (Some(false), None) if op.lacked_room => _ = found_full.insert(scope, id),
+                    (Some(false), _) if !op.lacked_room => _ = failed.entry(scope).or_insert(id),
                     (Some(true), None) => _ = applied_in.insert(slot),
                     (Some(true), Some(&hole)) => self.verdicts.breach(Promise::Pipelines, || {
                         let [later, hole] = [id, hole].map(|op| history.describe(op));

@@ -49,6 +49,8 @@ fn apply(before: &[String], words: &[String]) -> Option<(Value, Vec<String>)> {
 pub(super) struct SmallKey {
     value: Value,
     away: BTreeSet<(String, bool)>,
+    /// Pairs of an item that is away, and one that was popped before it from the same end, and was away then too.
+    earlier: BTreeSet<(String, String)>,
 }
 
 impl Model for SmallKey {
@@ -56,18 +58,32 @@ impl Model for SmallKey {
         let (value, reply) =
             apply(&self.value, &step.words).expect("only known steps are searched");
         let taken = reply.last().filter(|_| !step.is_done() && step.words[0].ends_with("POP"));
-        let mut away = self.away.clone();
-        away.extend(taken.map(|item| (item.clone(), step.is("RPOP"))));
-        (!step.is_done() || reply == words_of(step.got)).then_some(SmallKey { value, away })
+        let (mut away, mut earlier) = (self.away.clone(), self.earlier.clone());
+        if let Some(item) = taken {
+            let alike = away.iter().filter(|(_, is_right)| *is_right == step.is("RPOP"));
+            earlier.extend(alike.map(|(other, _)| (item.clone(), other.clone())));
+            away.insert((item.clone(), step.is("RPOP")));
+        }
+        let next = SmallKey { value, away, earlier };
+        (!step.is_done() || reply == words_of(step.got)).then_some(next)
     }
 
-    /// An item that a pop in doubt has taken may return at any time, or never.
+    /// An item that a pop in doubt has taken may return at any time, or never. It may go behind the earlier ones at its end.
     fn by_itself(&self) -> Vec<SmallKey> {
-        let returned = self.away.iter().map(|returning @ (item, is_right)| {
-            let mut next = self.clone();
-            next.away.remove(returning);
-            next.value.insert(if *is_right { next.value.len() } else { 0 }, item.clone());
-            next
+        let returned = self.away.iter().flat_map(|returning @ (item, is_right)| {
+            let is_ahead = |it: &&String| self.earlier.contains(&(item.clone(), (*it).clone()));
+            let behind = match is_right {
+                true => self.value.iter().rev().take_while(is_ahead).count(),
+                false => self.value.iter().take_while(is_ahead).count(),
+            };
+            BTreeSet::from([0, behind]).into_iter().map(move |depth| {
+                let mut next = self.clone();
+                next.away.remove(returning);
+                next.earlier.retain(|(late, _)| late != item);
+                let index = if *is_right { next.value.len() - depth } else { depth };
+                next.value.insert(index, item.clone());
+                next
+            })
         });
         returned.collect()
     }

@@ -31,8 +31,12 @@ impl Front {
         if node.pubsub.is_idle() {
             return node.notified.forget();
         }
-        if let Some(takeover) = node.notified.review(&node.server.config, &node.shards) {
-            self.close_notified(now, takeover, node);
+        if node.notified.review(now, &node.server.config, &node.shards, &mut node.pubsub) {
+            self.close_notified(now, Takeover::NewMaster, node);
+        }
+        // This comes a turn after the notification that showed it, so that those before it have been written.
+        if node.pubsub.take_displacement(now) {
+            self.close_notified(now, Takeover::Absence, node);
         }
         let is_patient = |id| self.clients.get(&id).is_some_and(|it| it.is_patient_subscriber());
         let losses = node.pubsub.advance(now, &mut node.shards, is_patient);
@@ -46,7 +50,7 @@ impl Front {
         let is_affected = |it: &Subscriber| it.has_begun() || takeover == Takeover::NewMaster;
         for id in node.pubsub.clients() {
             if self.clients.get(&id).is_some_and(|it| it.profile.entrance == Entrance::Cluster)
-                && node.pubsub.subscriber(id).is_some_and(|it| is_affected(it) && is_notified(it))
+                && node.pubsub.subscriber(id).is_some_and(|it| is_affected(it) && it.is_notified())
             {
                 self.close_subscriber(now, id, Loss::Gap, node);
             }
@@ -62,7 +66,7 @@ impl Front {
         let profiles = subscribers.filter_map(|id| Some(&self.clients.get(&id)?.profile));
         let lettuces = profiles
             .filter(|it| it.entrance.is_cluster() && it.is_lettuce())
-            .filter(|it| node.pubsub.subscriber(it.id).is_some_and(is_notified))
+            .filter(|it| node.pubsub.subscriber(it.id).is_some_and(Subscriber::is_notified))
             .map(|it| it.peer.ip());
         node.server.notified_lettuces.review(SHARD_CHANNEL_INTERVAL, lettuces);
         self.review_shard_channels(now, node);
@@ -109,10 +113,4 @@ impl Front {
             Loss::Gap | Loss::OldFile => client.dismiss(now, false),
         });
     }
-}
-
-fn is_notified(subscriber: &Subscriber) -> bool {
-    [TopicKind::Channel, TopicKind::Pattern]
-        .into_iter()
-        .any(|it| subscriber.has_prefix(it, b"__key"))
 }

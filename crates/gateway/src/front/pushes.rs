@@ -78,7 +78,7 @@ impl Front {
             self.open_client(*target)
                 .is_some_and(|it| me.role() == Some(Role::Admin) || it.profile.user == me.user)
         });
-        node.server.stats.commands += 1;
+        self.clients[&id].billing.count_commands(1, &mut node.server);
         self.redirect_targets.extend(target);
         self.with_client(id, |client| {
             match tracking::turn_on(&mut client.profile, &mut node.server.tracking, args, target) {

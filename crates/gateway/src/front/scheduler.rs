@@ -90,6 +90,11 @@ impl Scheduler {
         }
     }
 
+    /// The client is not served now, though it was ready.
+    pub fn pass_over(&mut self, id: ClientId) {
+        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.is_ready = false);
+    }
+
     pub fn fire_timers(&mut self, now: Duration) {
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();

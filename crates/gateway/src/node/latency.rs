@@ -60,6 +60,11 @@ impl Buckets {
         self.sum_micros += micros;
     }
 
+    pub(crate) fn add(&mut self, other: &Buckets) {
+        self.counts.iter_mut().zip(other.counts.iter()).for_each(|(own, more)| *own += more);
+        self.sum_micros += other.sum_micros;
+    }
+
     pub fn sum_micros(&self) -> u64 {
         self.sum_micros
     }

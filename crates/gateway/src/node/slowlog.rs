@@ -44,11 +44,15 @@ impl SlowLog {
         if self.burst.1 > MAX_RECORDS {
             return;
         }
-        let args = match Op::decode(op.clone()) {
+        let mut args = match Op::decode(op.clone()) {
             Ok((Op::Command(args) | Op::Once(_, args), _)) => args,
             Ok((Op::Stamp(key), _)) => Args::from_iter(["WATCH".into(), key]),
             _ => Args::from_iter(["EXEC".into()]),
         };
+        // Its last argument is the `wire::Grant` that the gateway has added.
+        if keyspace::lookup(&args[0]).is_some_and(|it| it.group == keyspace::Group::Scripting) {
+            args.pop();
+        }
         let mut words: Vec<_> = args.iter().take(MAX_WORDS).map(|word| shortened(word)).collect();
         if args.len() > MAX_WORDS {
             let more = args.len() - MAX_WORDS + 1;
@@ -65,6 +69,18 @@ impl SlowLog {
             shortened(name),
         ]));
         self.next_id += 1;
+    }
+
+    /// Takes over the records of another, as if they had been made just now.
+    pub fn absorb(&mut self, other: SlowLog) {
+        for mut record in other.records.into_iter().rev() {
+            if let Reply::Array(fields) = &mut record {
+                fields[0] = Reply::Integer(self.next_id);
+            }
+            self.records.truncate(MAX_RECORDS - 1);
+            self.records.push_front(record);
+            self.next_id += 1;
+        }
     }
 
     pub fn run(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {

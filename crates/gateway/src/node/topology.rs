@@ -203,7 +203,7 @@ fn homes_near(directory: &Directory, shard: ShardId) -> impl Iterator<Item = Kee
 }
 
 /// A shard with no home in the region goes by its first keeper.
-fn home_of(directory: &Directory, shard: ShardId) -> usize {
+pub fn home_of(directory: &Directory, shard: ShardId) -> usize {
     homes_near(directory, shard).next().map_or(directory.me, |it| it.node)
 }
 
@@ -297,7 +297,13 @@ mod tests {
     /// For each shard, the nodes at which its slots are advertised by node 1. Shard n is at node n.
     fn advertised(health: &[Health]) -> Vec<Vec<usize>> {
         let homes = (0..health.len()).map(|node| Some(Home { node, lane: Lane(0) })).collect();
-        let directory = Directory { nodes: Vec::new(), me: 1, homes, hosted: vec![ShardId(1)] };
+        let directory = Directory {
+            region: "eu".into(),
+            nodes: Vec::new(),
+            me: 1,
+            homes,
+            hosted: vec![ShardId(1)],
+        };
         let assignments = assign(&directory, health, &SlotMap::even(health.len()));
         let nodes_of = |shard| {
             let slots = slots_of(shard, health.len());

@@ -4,13 +4,14 @@
 //! nothing is answered with its *resumption*: the same read, with each `$` replaced by the id that
 //! it stood for. The gateway sends that when the replica says that one of the streams has grown, and
 //! after [`FOLLOW_INTERVAL`] in any case. So whichever replica answers next, no entry that stays is missed.
-//! The replica that saw the stream grow also has those that have gone since.
+//! Each replica also keeps those that have gone since. So if the slot has moved, its former shard is asked first.
 
 use std::time::Duration;
 
+use cluster::ShardId;
 use wire::{FOLLOW_INTERVAL, Time};
 
-use crate::shards::Answer;
+use crate::shards::{Answer, ShardResult, Shards};
 
 /// Where a blocking read stands between one read and the next.
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub struct Following {
     pub has_found_nothing: bool,
     /// See [`wire::Read::follows_since`].
     pub since: Option<Time>,
+    /// The shard that it was last sent to, until that has turned it away, and whether the slot had left that by then.
+    asked: Option<(ShardId, bool)>,
 }
 
 impl Following {
@@ -37,6 +40,29 @@ impl Following {
 
     pub fn note_sent(&mut self) {
         self.has_news = false;
+    }
+
+    /// The shard to which to send it now, given the `owner` of its slot.
+    pub fn choose_shard(&mut self, owner: ShardId, shards: &Shards) -> ShardId {
+        let is_of_use = |&shard: &ShardId| self.since.is_some() && shards.get(shard).takes_reads();
+        let shard = self.asked.map(|it| it.0).filter(is_of_use).unwrap_or(owner);
+        self.asked = Some((shard, shard != owner));
+        shard
+    }
+
+    /// It needs no answer from a shard that no longer has its slot.
+    pub fn review_result(&mut self, result: ShardResult) -> ShardResult {
+        let has_asked_former = self.asked.is_some_and(|it| it.1);
+        let result = match result {
+            ShardResult::Unanswerable if has_asked_former => ShardResult::Void { time: Time::ZERO },
+            result => result,
+        };
+        if matches!(result, ShardResult::Void { .. }) {
+            self.asked = None;
+            // The new owner does not know of it yet, and so would not say when a stream grows.
+            self.has_news |= has_asked_former;
+        }
+        result
     }
 
     pub fn note_answer(&mut self, answer: &Answer, is_resumption: bool) {

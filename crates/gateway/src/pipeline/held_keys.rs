@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use wire::Time;
 use wire::holds::{Step, family_of, word_of};
 
 use super::Pipeline;
@@ -18,12 +19,23 @@ use crate::config::Rule;
 use crate::shards::{Order, Shards, View};
 
 impl Pipeline {
-    /// Succeeds unless a command in flight may be turned away. Call it before a change of shard, once their times are known.
+    /// Succeeds unless a command in flight may be turned away. Call it before a change of shard, once their times are known
+    /// to be no later than `bound`.
     #[inline]
-    pub(super) fn await_held_keys(&mut self, now: Duration, shards: &mut View) -> Result<(), Wait> {
+    pub(super) fn await_held_keys(
+        &mut self,
+        now: Duration,
+        bound: Time,
+        shards: &mut View,
+    ) -> Result<(), Wait> {
         for number in self.crossings.cleared.max(self.queue.head())..self.queue.cursor() {
             let command = self.queue.at(number);
-            if command.awaits_outcome()
+            let guest = command.plan().crossing.as_ref().filter(|_| self.convoys.has(number));
+            if let Some(guest) = guest.filter(|it| !it.holds().is_empty()) {
+                if command.awaits_outcome() && guest.may_begin_again(bound, shards.map()) {
+                    return Err(Wait::Results);
+                }
+            } else if command.awaits_outcome()
                 && may_meet_hold(now, command.plan(), shards)
                 && Rule::NothingPassesHeldKeys.is_kept()
             {

@@ -2,7 +2,7 @@
 //!
 //! Such a request may have to begin again, which is harmless only while nothing behind it has taken effect. So it
 //! is followed only by writes to its deciding shard, and by requests that the same shard decides, since that shard
-//! voids all behind a void one.
+//! voids all behind a void one. Only a [convoy](super::convoy) goes on to other shards, behind a guest whose holds are sure to stand.
 
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use super::dispatch::Wait;
 use super::failure::Failure;
 use super::rivals::Rivals;
 use crate::shards::{Order, Purpose, Shard, ShardResult, Shards, View, Write};
+use crate::timing::FAR_RTT;
 
 /// Holds are taken for no more commands than this ahead of the next to be sent, nor for more bytes of requests.
 const AHEAD_COMMANDS: u64 = 2048;
@@ -65,9 +66,13 @@ pub struct Crossings {
     pub barred_in: u32,
 }
 
+fn rtt_in(shard: &Shard) -> Duration {
+    Duration::from_millis(shard.writer_status().map_or(0, |it| it.peers_rtt_ms.into()))
+}
+
 /// How long a hold that is asked for now must have had notice. No gateway knows the other regions' commits, so this has room for a slower one.
-fn notice_in(shard: &Shard) -> Duration {
-    let rtt = Duration::from_millis(shard.writer_status().map_or(0, |it| it.peers_rtt_ms.into()));
+pub(super) fn notice_in(shard: &Shard) -> Duration {
+    let rtt = rtt_in(shard);
     let commit = shard.window().recent_commit().clamp(rtt, rtt + LIFETIMES.chore_interval());
     LIFETIMES.claim().min(commit * 5 / 4 + LIFETIMES.chore_interval() / 4)
 }
@@ -75,6 +80,16 @@ fn notice_in(shard: &Shard) -> Duration {
 impl Crossings {
     pub fn note_pushed(&mut self, number: u64) {
         self.end = self.end.max(number + 1);
+    }
+
+    /// Whether no request across shards is queued behind this one.
+    pub fn is_last(&self, number: u64) -> bool {
+        self.end == number + 1
+    }
+
+    /// Whether none from `head` on has been sent or has holds.
+    pub fn are_idle(&self, head: u64) -> bool {
+        self.sent_end <= head && self.ahead_bytes == 0
     }
 
     fn anchor_for(&self, now: Duration, crossing: &Crossing, shards: &Shards) -> u16 {
@@ -91,7 +106,11 @@ impl Crossings {
     }
 
     #[inline]
-    pub fn note_sent(&mut self, number: u64, command: &Command) {
+    pub fn note_sent(&mut self, number: u64, command: &Command, is_in_convoy: bool) {
+        if is_in_convoy {
+            // Its guests may have several deciding shards, so no later request overlaps with them.
+            self.others_end = number + 1;
+        }
         match &command.plan().crossing {
             None => self.others_end = number + 1,
             Some(crossing) => {
@@ -120,7 +139,10 @@ impl Pipeline {
         let next = self.next_to_hold(now, shards).filter(|&it| {
             !self.awaits_upload(it, shards) && self.await_holders(now, it, shards).is_ok()
         });
-        next.map(|number| self.begin_attempt(now, number, shards)).is_some()
+        if let Some(number) = next.filter(|&it| !self.send_parts(now, it, shards)) {
+            self.begin_attempt(now, number, shards);
+        }
+        next.is_some() && self.parallel.crowded_shard.is_none()
     }
 
     /// Whether a request whose anchor has just been chosen must be uploaded before it takes holds.
@@ -171,7 +193,9 @@ impl Pipeline {
                     .is_some_and(|it| plan.work.only_shard(shards.map()) == Some(it))
         };
         match &plan.crossing {
+            _ if self.convoys.is_due() => Err(Wait::Results),
             None if self.crossings.sent_end <= head || follows_in_shard() => Ok(()),
+            None if self.convoys.has(number) => Ok(()),
             Some(crossing) if crossing.is_ready() => Ok(()),
             Some(crossing) if crossing.attempt().is_none() => {
                 self.await_holders(now, number, shards).and(Err(Wait::Results))
@@ -182,11 +206,16 @@ impl Pipeline {
 
     /// Finds the next request whose turn it is to take holds, and chooses its anchor.
     fn next_to_hold(&mut self, now: Duration, shards: &Shards) -> Option<u64> {
+        if self.parallel.is_active() {
+            return None;
+        }
         let (head, cursor, state) = (self.queue.head(), self.queue.cursor(), &mut self.crossings);
         if state.next <= cursor {
             (state.next, state.ahead_bytes) = (cursor, 0);
         }
-        while self.queue.get(state.next)?.is_answered() {
+        while self.queue.get(state.next).map(|it| {
+            it.is_answered() || it.plan().crossing.is_none() && self.convoys.has(state.next)
+        })? {
             state.next += 1;
         }
         let (number, map) = (state.next, shards.map());
@@ -194,9 +223,10 @@ impl Pipeline {
         self.note_moves(now, number, shards);
         let state = &mut self.crossings;
         let crossing = self.queue.at(number).plan().crossing.as_ref()?;
-        let overlaps = state.sent_end > head || state.ahead_bytes > 0;
+        let is_guest = self.convoys.has(number);
+        let overlaps = !is_guest && (state.sent_end > head || state.ahead_bytes > 0);
         let is_far = number >= cursor + AHEAD_COMMANDS || state.ahead_bytes >= AHEAD_BYTES;
-        if state.others_end > head
+        if !is_guest && (state.others_end > head || self.convoys.has(cursor))
             || is_far
             || state.troubled.is_some_and(|it| (cursor..number).contains(&it))
             || overlaps && !crossing.may_be_decided_at(state.anchor, map)
@@ -213,8 +243,16 @@ impl Pipeline {
     /// next turn, so call this as soon as an attempt fails.
     fn note_moves(&mut self, now: Duration, number: u64, shards: &Shards) {
         if self.update_crossing(number, |it| it.note_epoch(shards.map().epoch())) {
-            self.extension.note_deferral(now, Deferral::Turn);
+            self.note_step(now, number, shards);
         }
+    }
+
+    /// With large values or far regions its steps may never fit in the time of one write, so each counts as a turn.
+    fn note_step(&mut self, now: Duration, number: u64, shards: &Shards) {
+        let decider = shards.get(shards.map().owner(self.crossings.anchor));
+        let is_slow =
+            rtt_in(decider) > FAR_RTT || self.crossing(number).is_some_and(Crossing::is_heavy);
+        self.extension.note_deferral(now, if is_slow { Deferral::Turn } else { Deferral::Step });
     }
 
     /// Succeeds if all the request's shards take writes. So nothing is held for a deciding shard that is known to be down.
@@ -240,8 +278,9 @@ impl Pipeline {
         let (id, anchor) = (shards.next_attempt(), self.crossings.anchor);
         let decider = shards.get(shards.map().owner(anchor));
         let (born, notice_ms) = (decider.next_time(now), notice_in(decider).as_millis() as u32);
-        let has_rivals = self.crossings.rivals.are_expected(now);
         let crossing = self.crossing(number).expect("it spans slots");
+        // Others may have gathered at its keys while it waited for their notice.
+        let has_rivals = self.crossings.rivals.are_expected(now) || crossing.attempts > 0;
         let next_anchor = self.crossings.anchor_for(now, crossing, shards).into();
         let is_borrowed = crossing.is_stranger_to(anchor, shards.map());
         let progress = self.update_crossing(number, |crossing| {
@@ -266,7 +305,11 @@ impl Pipeline {
         for (part, hold) in (0..).zip(crossing.holds()) {
             let ticket = self.ticket(number, Purpose::Hold { attempt: crossing.attempts, part });
             let keys = &hold.fingerprints();
-            shards.write(now, hold.shard, Write { keys, ..Write::keyless(ticket, &hold.op) });
+            shards.write(
+                now,
+                hold.shard,
+                Write { keys, payer: self.policy.payer, ..Write::keyless(ticket, &hold.op) },
+            );
         }
         self.crossings.ahead_bytes += crossing.bytes();
         self.crossings.next = number + 1;
@@ -292,17 +335,20 @@ impl Pipeline {
         let holder =
             self.crossing(number).expect("it spans slots").holds()[usize::from(part)].shard;
         if wire::is_oom(&reply)
-            && shards.get(holder).is_full()
+            && shards.get(holder).is_full_for(cluster::Database::ZERO)
             && !self.queue.at(number).plan().may_pass_full_holder(shards)
         {
             self.fail(now, number, Failure::Full, shards);
         } else if let Some(loan) = from_reply(&reply) {
+            self.convoys.note_loan(&loan);
             let progress = self.update_crossing(number, |it| it.take_loan(part.into(), loan));
             // Its own turn shows that the line has moved, and the wait must not use up its time for another attempt.
             if self
                 .update_crossing(number, |it| it.is_ready() && std::mem::take(&mut it.awaits_turn))
-                || matches!(progress, Progress::Misplaced)
             {
+                self.note_step(now, number, shards);
+            }
+            if matches!(progress, Progress::Misplaced) {
                 self.extension.note_deferral(now, Deferral::Turn);
             }
             self.go_on(now, number, progress, shards);
@@ -320,8 +366,9 @@ impl Pipeline {
                 let pause = Duration::from_millis(lacking.unsigned_abs()).min(LIFETIMES.claim());
                 self.crossings.resume_at = asked_at + pause;
                 self.crossings.troubled = troubled;
+                self.end_notices_of_families(shards);
                 if self.crossing(number).is_some_and(|it| it.awaits_turn) {
-                    self.extension.note_deferral(now, Deferral::Turn);
+                    self.note_step(now, number, shards);
                 }
             } else {
                 self.update_crossing(number, |it| it.awaits_turn |= is_in_line);

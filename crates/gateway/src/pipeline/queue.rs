@@ -125,10 +125,12 @@ impl Queue {
         self.cursor += 1;
     }
 
-    /// Starts sending again from the head.
-    pub fn rewind(&mut self) {
+    /// Starts sending again from the head. The commands below `answers_end` keep any answer that they have.
+    pub fn rewind(&mut self, answers_end: u64) {
         for number in self.head..self.cursor {
-            self.update(number, Command::rewind);
+            if number >= answers_end || !self.at(number).is_answered() {
+                self.update(number, Command::rewind);
+            }
         }
         self.cursor = self.head;
         self.unsent_bytes = self.request_bytes;

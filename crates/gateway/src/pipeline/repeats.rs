@@ -23,7 +23,7 @@ impl Pipeline {
             return;
         }
         let change = plan.change.as_ref().expect("it is a write");
-        let is_full = |shard| shards.get(shard).is_full();
+        let is_full = |shard| shards.get(shard).is_full_for(plan.database());
         let cut = self.cut_of(number);
         let lacks_room = cut == Some(Failure::Full)
             || match &plan.crossing {
@@ -69,7 +69,14 @@ impl Plan {
     /// Whether a request across shards will begin again as a repeat, since one of them is full.
     pub(super) fn may_pass_full_holder(&self, shards: &Shards) -> bool {
         let mut filled = self.crossing.iter().flat_map(|it| it.filled_shards(shards.map()));
-        self.may_be_left_to_shard(shards) && filled.any(|it| shards.get(it).is_full())
+        self.may_be_left_to_shard(shards)
+            && filled.any(|it| shards.get(it).is_full_for(self.database()))
+    }
+
+    /// Whether its database is at its own cap in one of its shards.
+    pub fn meets_cap(&self, shards: &Shards) -> bool {
+        let mut statuses = self.owners(shards).filter_map(|it| shards.get(it).writer_status());
+        statuses.any(|it| it.is_at_cap(self.database()))
     }
 
     /// The shards that have its keys.

@@ -25,7 +25,7 @@ pub struct KeptTurns(Vec<(ShardId, usize)>);
 
 impl KeptTurns {
     #[inline]
-    fn has(&self, shard: ShardId) -> bool {
+    pub fn has(&self, shard: ShardId) -> bool {
         self.0.iter().any(|it| it.0 == shard)
     }
 
@@ -76,7 +76,10 @@ impl Pipeline {
         is_open: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
         let (command, is_pop) = (self.queue.at(number), self.goes_as_pop(number));
-        let has_room = |shard| shards.get(shard).has_room_for(is_pop, self.turns.has(shard));
+        let has_room = |shard| {
+            self.parallel.has_earmark(number)
+                || shards.get(shard).has_room_for(is_pop, self.turns.has(shard))
+        };
         // The last write's shard need only tell its time.
         let last = self.writes.untimed_shard().filter(|&it| !is_open(it));
         last.or_else(|| {

@@ -12,19 +12,23 @@ use super::Pipeline;
 use super::command::Stage;
 use super::crossing::Crossing;
 use super::plan::{Plan, Setup, Work};
+use crate::shards::View;
 
 impl Pipeline {
-    /// A large write stays as it is, since a part of its op may have been uploaded.
     #[inline]
-    pub(super) fn widen_next(&mut self, map: &SlotMap) {
+    pub(super) fn widen_next(&mut self, shards: &mut View) {
         let number = self.queue.cursor();
         if let Some(command) = self.queue.get(number)
             && command.plan().change.as_ref().is_some_and(|it| it.assumes_one_shard)
-            && map.shard_count() > 1
+            && shards.map().shard_count() > 1
             && command.is_unsent()
-            && !command.is_large()
         {
+            let former = command.plan().work.op(0).cloned();
             self.queue.replan(number, |command| command.widen());
+            let plan = self.queue.at(number).plan();
+            if plan.crossing.is_some() || plan.work.op(0) != former.as_ref() {
+                self.rename_upload(number, shards);
+            }
             if self.queue.at(number).plan().crossing.is_some() {
                 self.crossings.note_pushed(number);
             }
@@ -54,6 +58,7 @@ impl Setup {
         (!loads.is_empty()).then(|| Setup {
             loads,
             pins: self.pins.clone(),
+            has_been_sent: self.has_been_sent,
             known_shards: map.shard_list().to_vec(),
             ..Setup::default()
         })

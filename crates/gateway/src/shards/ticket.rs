@@ -1,6 +1,7 @@
 //! How the shard layer reports results without knowing what a command is.
 
 use bytes::Bytes;
+use wire::intents::{Pact, Promise};
 use wire::{OpId, ReceiptId, Time};
 
 use crate::event::ClientId;
@@ -18,6 +19,8 @@ pub enum Ticket {
     Errand(u64),
     /// The releaser's read or op with this number.
     Releaser(u64),
+    /// The arbiter's read or op with this number.
+    Arbiter(u64),
     /// The courier's read, which only shows that a link is alive.
     Probe,
 }
@@ -33,6 +36,8 @@ pub enum Purpose {
     Fragment(u32),
     /// One shard's hold, in an attempt at a request across shards.
     Hold { attempt: u16, part: u16 },
+    /// A part other than the decision, in an attempt at a commit in all slots at once.
+    Pledge { attempt: u16, part: u16 },
 }
 
 /// Names a read or an op within its shard, so that its sender can give it up.
@@ -55,6 +60,8 @@ pub struct Answer {
     pub receipt: Option<ReceiptId>,
     /// How many items that receipt has, if the op is a script or transaction.
     pub removed: Option<u32>,
+    /// Present if the reply holds leased jobs.
+    pub leases: Option<Box<wire::Leases>>,
 }
 
 #[derive(Debug)]
@@ -68,6 +75,12 @@ pub enum ShardResult {
     Parked {
         op: OpId,
         time: Time,
+    },
+    /// The op is a parked take, which has a job if the request that was decided at `time` commits. Another result will follow.
+    Promised {
+        op: OpId,
+        time: Time,
+        promise: Box<Promise>,
     },
     /// The op did nothing, and never will. The shard decided that at `time`.
     Void {
@@ -87,7 +100,26 @@ pub enum ShardResult {
     },
 }
 
+/// The verdict of a request that commits in all its slots at once.
+pub struct Ending {
+    pub pact: Pact,
+    pub committed: Option<Time>,
+    /// See [`wire::intents::Ruling::as_of`].
+    pub as_of: Time,
+    /// The keys that it has changed, if it comes from its own pipeline.
+    pub keys: Vec<Bytes>,
+}
+
 pub struct Completion {
     pub ticket: Ticket,
     pub result: ShardResult,
+    /// The [work](wire::billing) that the shard has done for it, as far as that is known.
+    pub work: u32,
+}
+
+impl Completion {
+    /// One that has taken no work.
+    pub fn new(ticket: Ticket, result: ShardResult) -> Completion {
+        Completion { ticket, result, work: 0 }
+    }
 }

@@ -172,12 +172,15 @@ impl UploadWindow {
         let room = |factor: f64| {
             (self.commits.len() as f64 * factor - self.limit).clamp(0.0, HURRIED_GROWTH)
         };
+        // Nothing refills the window while its replica stops politely, but the last commits have tried all of it.
+        let used =
+            if self.is_hurried { in_flight.max(self.commits.len() as f64) } else { in_flight };
         if took > allowed {
             if Some(sent) >= self.shrunk {
                 self.limit = (self.limit.min(in_flight.max(self.filled)) * fit).max(1.0);
                 self.shrunk = Some(now);
             }
-        } else if self.limit <= in_flight * 3.0 {
+        } else if self.limit <= used * 3.0 {
             self.limit += match (self.is_hurried, took <= self.quickest + QUEUEING / 2) {
                 // The very first commit has had none ahead of it, and so has shown nothing.
                 (true, true) if self.limit <= HURRIED_FIRST => HURRIED_GROWTH,

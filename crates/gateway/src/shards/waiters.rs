@@ -42,6 +42,10 @@ impl Waiters {
         self.parked.contains_key(&op)
     }
 
+    pub fn ticket_of(&self, op: OpId) -> Option<Ticket> {
+        self.parked.get(&op).copied()
+    }
+
     pub fn park(&mut self, now: Duration, op: OpId, ticket: Ticket) {
         let due = now + FIRST_RENEWAL;
         self.next_renewal = if self.is_empty() { due } else { due.min(self.next_renewal) };

@@ -41,7 +41,7 @@ fn answer(rig: &mut Rig, (replica, read): (ReplicaId, Read), most: usize) {
         bunch::push_reply(&mut replies, write).unwrap();
     }
     let reply = if replies.is_empty() { value(&op) } else { Reply::Bulk(Bytes::from(replies)) };
-    let found = Found { reply, stamp: Time::ZERO, valid_until: Time::MAX };
+    let found = Found { reply, stamp: Time::ZERO, valid_until: Time::MAX, work: 0 };
     rig.respond(replica, Response::Answer(found.into_answer(read.id, Protocol::Resp2)));
 }
 

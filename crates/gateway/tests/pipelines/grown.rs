@@ -70,6 +70,15 @@ fn a_script_load_that_is_held_while_a_shard_is_added_reaches_it() {
     assert!(matches!(op, Op::Script { is_pinned: true, .. }));
 }
 
+#[test]
+fn a_script_load_that_has_reached_some_shard_is_not_said_to_be_unapplied() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "SCRIPT LOAD return\r\n");
+    assert_eq!(rig.wait(client, 1600), ["-UNKNOWN"]);
+    assert!(!rig.submits.is_empty());
+}
+
 /// Seed 62000763. The command is still unparsed at the time of the jump.
 #[test]
 fn a_jump_does_not_end_the_hold_of_a_script_that_waits_for_news_of_the_shards() {

@@ -26,7 +26,7 @@ fn reads_for(input: &str, lines: usize) -> usize {
             let stamp = applied.max(read.floor);
             let reply = if input.starts_with("MGET") { "*1\r\n$-1\r\n" } else { "$-1\r\n" }.into();
             let (id, valid_until) = (read.id, stamp + Duration::from_nanos(999));
-            let answer = Answer { id, stamp, valid_until, reply };
+            let answer = Answer { id, stamp, valid_until, reply, work: 0 };
             rig.respond(replica, Response::Answer(answer));
             asked += 1;
         }
@@ -70,8 +70,13 @@ fn answer_from_afar(input: &str, lines: usize) -> (String, Duration) {
     while rig.gateway.output(client).iter().filter(|&&byte| byte == b'\n').count() < lines {
         rig.now += Duration::from_millis(10);
         while let Some((_, replica, id)) = under_way.pop_front_if(|(due, ..)| *due <= rig.now) {
-            let answer =
-                Answer { id, stamp: Time::ZERO, valid_until: Time::MAX, reply: "$-1\r\n".into() };
+            let answer = Answer {
+                id,
+                stamp: Time::ZERO,
+                valid_until: Time::MAX,
+                reply: "$-1\r\n".into(),
+                work: 0,
+            };
             rig.respond(replica, Response::Answer(answer));
         }
         rig.advance();

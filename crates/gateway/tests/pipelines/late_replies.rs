@@ -175,7 +175,7 @@ fn a_reset_spares_the_jobs_that_its_client_has_gone_past() {
         if !next.is_empty() {
             rig.send(client, next);
         }
-        rig.gateway.handle_broken(rig.now, client);
+        rig.gateway.handle_broken(client);
         rig.gateway.handle_closed(rig.now, client);
         rig.wait(client, 1000);
         let mut settlements = rig.submits.iter().filter_map(|(_, it)| it.batch.settlement.as_ref());

@@ -61,6 +61,7 @@ impl Story {
             ["refuse"] => Response::Unanswerable(number("read")),
             ["grown"] => Response::Grown(self.client),
             ["resume", line] => Response::Resume(Answer {
+                work: 0,
                 id: number("read"),
                 stamp: Time::from_nanos(number("from")),
                 valid_until: Time::from_nanos(number("until")),
@@ -68,6 +69,7 @@ impl Story {
                     .encode(resp::Protocol::Resp2),
             }),
             ["answer", text] => Response::Answer(Answer {
+                work: 0,
                 id: number("read"),
                 stamp: Time::from_nanos(number("from")),
                 valid_until: Time::from_nanos(number("until")),

@@ -282,9 +282,14 @@ fn held_writes_wait_unread_before_they_outgrow_their_node() {
     rig.send(client, "WB.HOLD 60000\r\n");
     let write =
         format!("*3\r\n$3\r\nSET\r\n$3\r\nbar\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    let mut taken = 0;
     for _ in 0..320 {
-        rig.send(client, &write);
+        if rig.gateway.wants_input(client) {
+            rig.send(client, &write);
+            taken += write.len();
+        }
         rig.wait(client, 1);
     }
+    assert!((250_000_000..300_000_000).contains(&taken), "{taken}");
     assert!(rig.gateway.stats().usage.held_bytes < 300_000_000);
 }

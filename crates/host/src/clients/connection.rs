@@ -42,11 +42,12 @@ pub trait ClientSocket: Connection {
     /// What all sockets share for reading, so that an idle connection needs no buffer.
     type Reader;
 
-    /// Reads once. If the client has just shown a certificate, it calls `certify` with the user
-    /// that this proves, if any.
+    /// Reads once, and takes at most `limit` bytes from the kernel. If the client has just shown a certificate,
+    /// it calls `certify` with the user that this proves, if any.
     fn read<'a>(
         &mut self,
         reader: &'a mut Self::Reader,
+        limit: usize,
         certify: impl FnMut(Option<&str>),
     ) -> io::Result<&'a [u8]>;
     /// Asks the kernel whether input is waiting, which the last poll may not have reported.
@@ -54,9 +55,4 @@ pub trait ClientSocket: Connection {
     /// Writes once. [`Connection::written`] shows how much was taken, even after an error: TLS can
     /// send several records before one fails.
     fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()>;
-
-    /// As [`ClientSocket::write`], for replies whose moment of leaving does not matter. Another thread may send them.
-    fn write_soon(&mut self, pieces: &[IoSlice]) -> io::Result<()> {
-        self.write(pieces)
-    }
 }

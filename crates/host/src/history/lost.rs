@@ -6,6 +6,9 @@
 //!
 //! A scheduler may take hundreds of jobs at once and push them one by one. So a take that is not delivered is in
 //! flight until no job of its *batch*, the takes of one envelope, has been delivered for a grace period. Then it is lost.
+//!
+//! Without an id, another producer's equal job passes for a delivery. So such a take is *unproven* unless the connection
+//! that took the job has stored it too, and there is no other sign of a loss.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
@@ -17,6 +20,7 @@ use super::Span;
 use super::outages::ABSENCE_MIN;
 use super::query::{Found, Place, Query, Question, Trace, Trail};
 use super::settlements::Settlements;
+use super::takers::Takers;
 
 pub const DEFAULT_GRACE: Duration = Duration::from_secs(5);
 
@@ -35,8 +39,8 @@ pub type Ask<'a> =
 pub struct Verdicts {
     /// The time and id of each lost job's record, oldest first.
     pub lost: Vec<(Time, u64)>,
-    /// The same for the takes that only an equal item shows to be delivered, and whose own pushes may have met a node
-    /// that was away. That item may be another job. Each is in the verdicts of one look.
+    /// The same for the takes that only an equal item shows to be delivered, and whose schedulers may not have pushed them.
+    /// That item may be another job. Each is in the verdicts of one look.
     pub unproven: Vec<(Time, u64)>,
     pub in_flight: usize,
     /// Present if some of those are older than the grace period. A look after this long tells whether their batches still move.
@@ -154,7 +158,10 @@ impl Watch {
                 self.add_known_losses(&takes);
                 self.add_traces(&traces);
                 self.note_removed_shards(config, &takes);
-                return Ok(self.judge(&traces));
+                let all = self.jobs.values().flat_map(|job| &job.takes);
+                let unsure = all.filter(|it| it.needs_proof()).map(|it| &it.trail);
+                let takers = Takers::ask(unsure, config, ask);
+                return Ok(self.judge(&traces, &takers));
             }
         }
         Err("some slots are changing hands, or have no owner".into())
@@ -288,7 +295,7 @@ impl Watch {
         }
     }
 
-    fn judge(&mut self, traces: &[Found]) -> Verdicts {
+    fn judge(&mut self, traces: &[Found], takers: &Takers) -> Verdicts {
         let forgotten = self.forgotten;
         let now = traces.iter().map(|it| it.now).min().unwrap_or_default();
         let whole_after = traces.iter().map(Found::whole_after).fold(forgotten, Time::max);
@@ -304,12 +311,21 @@ impl Watch {
         self.jobs.retain(|_, job| {
             let mut is_kept = false;
             for take in &mut job.takes {
-                let Trail { time, id, lacks_id, may_have_twin, .. } = take.trail;
-                let quiet = now.since(self.batches[&time].last_delivery);
+                let Trail { time, id, lacks_id, .. } = take.trail;
+                let batch = self.batches[&time];
+                let quiet = now.since(batch.last_delivery);
                 if !take.is_open() {
-                    if may_have_twin && !take.is_settled && !take.is_unproven {
-                        take.is_unproven = meets_outage(time, time + held);
+                    if take.needs_proof() {
+                        let is_owed = takers.may_be_lone(&take.trail, false);
+                        let was_there_before = take.delivered_by < Some(time - SIMULTANEOUS);
+                        let has_lost_others = batch.undelivered > 0 && quiet >= self.grace;
+                        take.is_unproven = meets_outage(time, time + held)
+                            || was_there_before
+                            || takers.may_be_lone(&take.trail, true)
+                            || is_owed && now.since(time) >= self.grace
+                            || has_lost_others;
                         verdicts.unproven.extend(take.is_unproven.then_some((time, id)));
+                        verdicts.in_flight += usize::from(is_owed && !take.is_unproven);
                         // An outage may have yet to begin, or to be noticed.
                         is_kept |= now.since(time) < held + ABSENCE_MIN;
                     }
@@ -352,6 +368,12 @@ impl Take {
         }
     }
 
+    /// Only an equal item shows its delivery, and nothing has put that in doubt so far.
+    fn needs_proof(&self) -> bool {
+        let is_decided = self.is_settled || self.is_unproven;
+        self.trail.may_have_twin && self.delivered_by.is_some() && !is_decided
+    }
+
     fn is_open(&self) -> bool {
         self.delivered_by.is_none() && !self.is_settled
     }
@@ -360,14 +382,12 @@ impl Take {
 impl Job {
     /// Gives each take, from the last to the first, the earliest trace that may be later and that no other take has.
     fn match_takes(&mut self) {
-        let (mut departures, mut waiting) = (self.departures.clone(), self.waiting.iter());
+        let mut departures = self.departures.clone();
+        self.waiting.sort_unstable();
+        let mut waiting = self.waiting.iter().rev();
         self.takes.sort_by_key(|it| it.trail.place());
         let places = Vec::from_iter(self.takes.iter().map(|it| it.trail.place()));
-        // Release 0.2.0 tells no departure's id.
-        let is_take = |&(time, index, id): &Place| match id {
-            0 => places.binary_search_by_key(&(time, index), |it| (it.0, it.1)).is_ok(),
-            _ => places.binary_search(&(time, index, id)).is_ok(),
-        };
+        let is_take = |place: &Place| places.binary_search(place).is_ok();
         for take in self.takes.iter_mut().rev() {
             let Trail { time, index, may_be_back_at_once, .. } = take.trail;
             let follows = |it: &&Place| {
@@ -436,7 +456,7 @@ mod tests {
             watch.add_takes(ShardId(0), &found[0], &mut HashSet::new());
             watch.add_known_losses(&found);
             watch.add_traces(&found);
-            assert_eq!(watch.judge(&found).lost, [(take.time, take.id)]);
+            assert_eq!(watch.judge(&found, &Takers::default()).lost, [(take.time, take.id)]);
         }
     }
 

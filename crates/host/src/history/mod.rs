@@ -23,6 +23,7 @@ mod query;
 mod search;
 mod settlements;
 mod sightings;
+mod takers;
 #[cfg(test)]
 mod tests;
 
@@ -95,7 +96,9 @@ pub struct History {
 impl History {
     /// [`History::collect`] must follow before the replica applies anything.
     pub fn open(disk: Arc<dyn Disk>, config: Config, found: &Restarted) -> io::Result<History> {
-        let through = found.state.as_ref().map_or(Time::ZERO, |(_, tables)| tables.stamp);
+        // A log-only replica keeps no history, and so lacks none.
+        let state = found.state.as_ref().filter(|_| !found.order.is_log_only());
+        let through = state.map_or(Time::ZERO, |(_, tables)| tables.stamp);
         History::open_at(disk, config, through)
     }
 
@@ -121,6 +124,9 @@ impl History {
     /// Takes the replica's new records, without touching the disk. Call it in each turn, before the replica's
     /// state goes to a checkpoint or a search. Returns true if they are the first that wait for [`History::write`].
     pub fn collect(&self, replica: &mut Replica) -> bool {
+        if replica.order().is_log_only() {
+            return false;
+        }
         let (batches, applied) = replica.take_history();
         self.inbox().outages.observe(replica);
         self.accept(batches, applied, replica.used_bytes() as u64)

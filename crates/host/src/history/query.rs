@@ -9,6 +9,7 @@ use cluster::{Config, Database, JobRoute, Permissions, ShardId, SlotSet};
 use keyspace::{Guard, Meter, Origin};
 use order::{Calendar, Time};
 use prost::{Message, Oneof};
+use wire::LoneTakes;
 
 use super::Span;
 
@@ -36,7 +37,7 @@ pub struct Legacy {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Query {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 9, 10, 11")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 9, 10, 11, 12")]
     pub question: Option<Question>,
     /// The numbers of the databases to search. Empty for all.
     #[prost(bytes = "vec", tag = "4")]
@@ -72,6 +73,17 @@ pub enum Question {
     /// Unlike `WB.UNCLAIMED`, it passes over those that its user may not see.
     #[prost(bytes, tag = "11")]
     LedgerKeys(Vec<u8>),
+    #[prost(message, tag = "12")]
+    LoneTakes(Box<TakesAt>),
+}
+
+/// Asks one of the shard's hosts for its gateway's [`LoneTakes`] in some slots, which may be any shard's.
+#[derive(Clone, PartialEq, Message)]
+pub struct TakesAt {
+    #[prost(uint32, tag = "1")]
+    pub node: u32,
+    #[prost(message, required, tag = "2")]
+    pub slots: SlotSet,
 }
 
 /// Asks for the removals that meet every condition that is not empty.
@@ -157,9 +169,11 @@ pub struct Found {
     pub(super) notes: Vec<Note>,
     #[prost(message, repeated, tag = "20")]
     pub ledger_keys: Vec<LedgerKey>,
-    /// When it has missed a peer. Only the answer to a [`Trace`] has these.
+    /// When it has missed a peer. Only the answers to [`Trace`] and [`TakesAt`] have these.
     #[prost(message, repeated, tag = "21")]
     pub(super) outages: Vec<Span>,
+    #[prost(message, repeated, tag = "22")]
+    pub lone_takes: Vec<LoneTakes>,
 }
 
 /// A [`keyspace::history::Event::Settled`], and the id of its own record.
@@ -303,6 +317,11 @@ pub(super) struct Trail {
     /// It is a take, and nothing tells its job from an equal one.
     #[prost(bool, tag = "8")]
     pub may_have_twin: bool,
+    /// For such a take, the fingerprint of the name of its client's node, and the slot of its key.
+    #[prost(fixed32, tag = "9")]
+    pub node: u32,
+    #[prost(uint32, tag = "10")]
+    pub slot: u32,
 }
 
 /// The time, index and id of a record.

@@ -12,7 +12,7 @@ use memchr::memmem::Finder;
 use order::Time;
 use replica::Snapshot;
 use rustc_hash::{FxHashMap, FxHashSet};
-use wire::ShardState;
+use wire::{ShardState, fingerprint};
 
 use super::files::Source;
 use super::identity::Identity;
@@ -100,6 +100,7 @@ impl History {
                 let keys = Keys { query, patterns: Vec::new() };
                 view.inspect(|it| found.ledger_keys = ledger_keys(&it.snapshot, first, &keys));
             }
+            Question::LoneTakes(_) => found.outages = self.inbox().outages.spans.clone(),
             Question::Inherit(_) => {}
         }
         found.awaits_peers = !found.gaps.is_empty() && !self.wants().is_empty();
@@ -319,7 +320,11 @@ impl Collector for Takes {
         // An item that one command moves is never in a client's hands alone.
         if record.moved_to.is_none() {
             let may_have_twin = matches!(record.event, Event::Removed(origin, item) if self.0.may_have_twin(origin.value(item)));
-            let take = trail_of(&self.0, record, found);
+            let mut take = trail_of(&self.0, record, found);
+            if let Some(take) = take.as_mut().filter(|_| may_have_twin) {
+                take.node = fingerprint(record.node);
+                take.slot = record.database.slot_of(record.key).into();
+            }
             found.departures.extend(take.map(|it| Trail { id: record.id(), may_have_twin, ..it }));
         }
         1.0 / TAKES_MAX as f64

@@ -8,7 +8,7 @@ use cluster::{Config, NodeId, ShardId};
 use super::message::Vacancy;
 use super::{Hindrance, Notice, Reply, Rule, lapse};
 
-/// A seat that is silent, or that an operator wants vacated.
+/// A seat that is silent, or that an operator or its own holder wants vacated.
 #[derive(Clone, Copy)]
 pub struct Prospect {
     pub vacancy: Vacancy,
@@ -35,6 +35,8 @@ struct Watch {
     missed_since: Duration,
     /// Since when the spare has been asking its other replicas about it.
     asked_since: Duration,
+    /// Its holder's last word was that it is sick. That stands while it is silent, as after it has stepped aside.
+    is_sick: bool,
 }
 
 pub struct Lookout {
@@ -100,7 +102,10 @@ impl Lookout {
                 absence_ms: wait.as_millis() as u64,
                 accepts_risk: false,
             });
-            let vacancy = self.order_for(seat).or(by_silence);
+            let by_sickness = config.fleet.replace_after.filter(|_| watch.is_sick).map(|_| {
+                Vacancy { seat: seat.0 as u32, generation: watch.generation, ..Vacancy::default() }
+            });
+            let vacancy = self.order_for(seat).or(by_sickness).or(by_silence);
             let hearing = vacancy.map(|it| self.check_hearing(config, it));
             if by_silence.is_none()
                 || hearing != Some(Ok(())) && Rule::SilenceNeedsWitnesses.is_kept()
@@ -133,12 +138,19 @@ impl Lookout {
         self.replies
             .retain(|&seat, it| generation_of(seat).is_some_and(|own| own <= it.generation));
         self.watches.retain(|&seat, it| generation_of(seat) == Some(it.generation));
-        for seat in config.node_ids().filter(|&seat| config.nodes[seat].region == self.region) {
+        for seat in config.seat_ids().filter(|&seat| config.nodes[seat].region == self.region) {
             let generation = config.nodes[seat].generation;
-            let new = Watch { generation, last_sign: now, missed_since: now, asked_since: now };
+            let new = Watch {
+                generation,
+                last_sign: now,
+                missed_since: now,
+                asked_since: now,
+                is_sick: false,
+            };
             let watch = self.watches.entry(seat).or_insert(new);
             watch.last_sign =
                 self.replies.get(&seat).map(sent).unwrap_or_default().max(watch.last_sign);
+            watch.is_sick = self.replies.get(&seat).map_or(watch.is_sick, |it| it.is_sick);
         }
     }
 

@@ -62,7 +62,7 @@ pub(super) struct Vacancy {
     pub seat: u32,
     #[prost(uint32, tag = "2")]
     pub generation: u32,
-    /// For how long the other replicas must have missed the holder. It is zero under an operator's order.
+    /// For how long the other replicas must have missed the holder. It is zero under an operator's order, and if the holder is sick.
     #[prost(uint64, tag = "3")]
     pub absence_ms: u64,
     #[prost(bool, tag = "4")]
@@ -194,6 +194,9 @@ pub struct Reply {
     /// One of its replicas can get no further until it hears more of its peers.
     #[prost(bool, tag = "10")]
     pub lacks_peers: bool,
+    /// Its disk is stuck, and its shards go on without it. A spare should drain it.
+    #[prost(bool, tag = "15")]
+    pub(super) is_sick: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

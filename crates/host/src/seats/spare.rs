@@ -290,9 +290,12 @@ impl Spare {
         rebuild.vacancy = vacancy;
         let (config, region) = (&self.config, &self.notice.node.region);
         let is_lacking = |&&shard: &&ShardId| rebuild.whole.iter().all(|it| it.0 != shard);
-        let Some(&shard) = config.nodes[seat].shards.iter().find(is_lacking) else { return true };
+        let Some(&shard) = config.nodes[seat].full_shards().iter().find(is_lacking) else {
+            return true;
+        };
         if self.copying_for.is_none() {
             let mut sources = Vec::from_iter(self.lookout.peers(config, shard, seat));
+            sources.retain(|&(peer, _)| !config.nodes[peer].log_only);
             sources.sort_by_key(|&(peer, reply)| {
                 let distance = config.round_trip(region, &config.nodes[peer].region);
                 (!reply.is_settled, distance.unwrap_or(Duration::MAX))
@@ -313,7 +316,7 @@ impl Spare {
     fn calls(&self, prospects: &[Prospect], own: Option<NodeId>) -> BTreeMap<NodeId, Call> {
         let config = &self.config;
         let near =
-            config.node_ids().filter(|&it| config.nodes[it].region == self.notice.node.region);
+            config.seat_ids().filter(|&it| config.nodes[it].region == self.notice.node.region);
         let mut calls = BTreeMap::from_iter(near.map(|seat| (seat, Call::default())));
         // With no holder to hear here, an operator's order can come only through another region.
         if calls.keys().all(|&seat| self.lookout.reply_of(seat).is_none())

@@ -70,6 +70,15 @@ impl Budget {
         }
     }
 
+    pub fn set_limit(&mut self, limit: u64) {
+        self.limit = limit;
+    }
+
+    /// The last checkpoint has proved to hold this much, which is therefore no growth.
+    pub fn note_loaded(&mut self, data_bytes: u64) {
+        self.saved = Checkpoint::new(data_bytes, self.saved.restated_bytes);
+    }
+
     pub fn note_state(&mut self, data_bytes: u64, unapplied_bytes: u64) {
         self.saved.peak_bytes = self.saved.peak_bytes.max(data_bytes);
         if let Some(draft) = &mut self.draft {
@@ -114,6 +123,11 @@ impl Budget {
     /// up the room that its progress allows.
     pub fn is_urgent(&self, log_bytes: u64) -> bool {
         self.draft.as_ref().is_some_and(|it| log_bytes + it.share / 8 >= it.log_allowed())
+    }
+
+    /// The largest that the data has been since the last checkpoint was taken.
+    pub fn peak_bytes(&self) -> u64 {
+        self.saved.peak_bytes
     }
 
     /// How much smaller the data is now than in the last checkpoint.

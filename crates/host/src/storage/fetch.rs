@@ -19,6 +19,9 @@ pub struct Changes {
     /// The asker has just copied a state, and the envelopes after it were gone by the end.
     #[prost(bool, tag = "3")]
     pub is_repeat: bool,
+    /// The asker keeps only the log, and wants [`replica::Replica::outline`].
+    #[prost(bool, tag = "5")]
+    pub wants_outline: bool,
 }
 
 impl Changes {
@@ -49,6 +52,7 @@ pub struct Fetch {
     receiver: Receiver,
     base: Base,
     build: Level,
+    wants_outline: bool,
 }
 
 impl Fetch {
@@ -59,13 +63,23 @@ impl Fetch {
             None if own.keyspace.key_count() == 0 => (Base::Empty, Receiver::on_top_of(own)),
             None => (Base::Own, Receiver::on_top_of(own)),
         };
-        Fetch { lane, cut, receiver: receiver.in_build(build), base, build }
+        Fetch { lane, cut, receiver: receiver.in_build(build), base, build, wants_outline: false }
+    }
+
+    /// For a log-only replica that has applied up to `cut`.
+    pub(super) fn of_outline(lane: Lane, cut: Cut, build: Level) -> Fetch {
+        Fetch {
+            cut: Some(cut),
+            base: Base::Own,
+            wants_outline: true,
+            ..Fetch::from_nothing(lane, build)
+        }
     }
 
     /// For a spare, which has no replica.
     pub(crate) fn from_nothing(lane: Lane, build: Level) -> Fetch {
         let receiver = Receiver::empty().in_build(build);
-        Fetch { lane, cut: None, receiver, base: Base::Empty, build }
+        Fetch { lane, cut: None, receiver, base: Base::Empty, build, wants_outline: false }
     }
 
     /// The lane of the peer to ask.
@@ -79,8 +93,9 @@ impl Fetch {
     }
 
     pub fn request(&self) -> Changes {
-        let since = self.receiver.since().to_vec();
-        Changes { cut: self.cut.clone(), since, is_repeat: self.is_repeat() }
+        let Fetch { wants_outline, ref cut, .. } = *self;
+        let since = if wants_outline { Vec::new() } else { self.receiver.since().to_vec() };
+        Changes { cut: cut.clone(), since, is_repeat: self.is_repeat(), wants_outline }
     }
 
     /// Whether it has nothing yet, so that a large state may first come in stripes from all peers.

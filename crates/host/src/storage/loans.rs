@@ -48,9 +48,12 @@ impl Loans {
         Loans { log_size, open: BTreeMap::new(), last_id: LoanId::default() }
     }
 
-    /// Takes a snapshot to send, unless this replica is no further along than the asker.
+    /// Takes a snapshot to send, unless this replica has none, or is no further along than the asker.
     pub fn begin(&mut self, replica: &mut Replica, asked: &Changes) -> Option<(LoanId, Snapshot)> {
-        let snapshot = replica.snapshot();
+        if !replica.has_state() {
+            return None;
+        }
+        let snapshot = if asked.wants_outline { replica.outline() } else { replica.snapshot() };
         let stage = if asked.is_repeat { Stage::Resending } else { Stage::Sending };
         self.last_id.0 += 1;
         self.open.insert(self.last_id, Loan { cut: snapshot.cut.clone(), extra_bytes: 0, stage });

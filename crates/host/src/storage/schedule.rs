@@ -19,10 +19,11 @@ use super::Config;
 
 const UNAPPLIED_BYTES_MAX: u64 = 64 << 20;
 /// The work that is worth a checkpoint: this much, and more for each byte that the last one wrote. The most
-/// leaves half of a restart of 20 s to loading 5 GB.
+/// leaves half of a restart of 20 s to loading 5 GB. For each 5 GB of a larger checkpoint it allows as much again.
 const REPLAY_WORK_MIN: Duration = Duration::from_secs(2);
 const REPLAY_NANOS_PER_BYTE: u64 = 20;
 const REPLAY_WORK_MAX: Duration = Duration::from_secs(8);
+const REPLAY_WORK_MAX_BYTES: u64 = 5 << 30;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 /// What a checkpoint taken now would free, and the unapplied envelopes that it would have to copy.
@@ -39,6 +40,8 @@ pub(super) struct Usage {
     /// Nothing more can be logged, and so perhaps nothing more applied, until there is a
     /// checkpoint.
     pub is_log_full: bool,
+    /// A log-only replica has volumes that it no longer needs.
+    pub has_covered_volumes: bool,
 }
 
 pub(super) struct Schedule {
@@ -60,21 +63,29 @@ impl Schedule {
         }
     }
 
+    pub fn set_log_limit(&mut self, limit: u64) {
+        self.config.log_limit = limit;
+    }
+
     pub fn is_due(&self, now: Duration, usage: Usage) -> bool {
-        let Usage { log_bytes, work, shrinkage, unapplied_bytes, restated_bytes, is_log_full } =
-            usage;
+        let Usage {
+            log_bytes, work, shrinkage, unapplied_bytes, restated_bytes, is_log_full, ..
+        } = usage;
         if unapplied_bytes > UNAPPLIED_BYTES_MAX.max(log_bytes / 32) && !is_log_full {
             return false;
         }
         let rested = now >= self.last_attempt + self.config.least_gap;
         let writing = Duration::from_nanos(REPLAY_NANOS_PER_BYTE * self.last_written_bytes);
+        let times = (self.last_written_bytes as f64 / REPLAY_WORK_MAX_BYTES as f64).max(1.0);
         let worthwhile = log_bytes >= self.config.least_log_bytes.max(8 * self.last_written_bytes)
-            || work >= REPLAY_WORK_MAX.min(REPLAY_WORK_MIN + writing);
+            || work >= REPLAY_WORK_MAX.mul_f64(times).min(REPLAY_WORK_MIN + writing)
+            || usage.has_covered_volumes;
         let limit = self.config.log_limit;
         let is_crowded = restated_bytes + unapplied_bytes > limit / 4;
         let forced =
             log_bytes + shrinkage >= if is_crowded { limit.div_ceil(4) } else { limit / 2 };
-        (rested && (worthwhile || forced)) || (forced && !self.failed)
+        // The shard takes no new data after a failure, so only another attempt can show that there is room.
+        (rested && (worthwhile || forced || self.failed)) || (forced && !self.failed)
     }
 
     /// `written_bytes` is `None` if the checkpoint found no room.
@@ -141,6 +152,7 @@ mod tests {
         };
         assert_eq!([is_due(70, 1), is_due(70, 4)], [false, true]);
         assert_eq!([is_due(5000, 7), is_due(5000, 8)], [false, true]);
+        assert_eq!([is_due(25_600, 39), is_due(25_600, 40)], [false, true]);
     }
 
     #[test]

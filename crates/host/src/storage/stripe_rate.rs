@@ -3,6 +3,7 @@
 //! A rebuild shares each sender's network and CPU with the shard's writes, just when the shard has no
 //! replica to spare. So the stripes give way whenever commits are late. They keep a least rate, so that
 //! the rebuild ends however busy the shard stays. That rate gives way too, but only to keep writes from failing.
+//! Until the first late commit the rate doubles, as in TCP's slow start, so that a fast link is full within seconds.
 
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ const TRICKLE_BYTES_PER_SECOND: f64 = (512 << 10) as f64;
 /// A change of rate takes about this long to show in the commits.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const RISE: f64 = 1.07;
+const FIRST_RISE: f64 = 2.0;
+/// By the time that a commit is late, the rate may have doubled twice since it was last safe.
+const FIRST_FALL: f64 = 0.25;
 /// The least rate rises only by this while commits are late.
 const CREEP: f64 = 1.015;
 const FALL: f64 = 0.6;
@@ -74,6 +78,8 @@ pub struct StripeRate {
     found: (Commits, Duration),
     /// Gateways hold writes back from a shard that has been overdue, so until then it may only seem idle.
     wary_until: Duration,
+    /// No review has found a late commit.
+    is_starting: bool,
 }
 
 impl Default for StripeRate {
@@ -85,6 +91,7 @@ impl Default for StripeRate {
             sent: 0,
             found: (Commits::None, Duration::ZERO),
             wary_until: Duration::ZERO,
+            is_starting: true,
         }
     }
 }
@@ -110,8 +117,10 @@ impl StripeRate {
             self.found = (commits, now);
         }
         // A limit far above what the link carries would take too many reviews to bring down.
-        let lower = self.bytes_per_second.min(achieved) * FALL;
-        let higher = (self.bytes_per_second * RISE).min(achieved * 2.0);
+        let (rise, fall) = if self.is_starting { (FIRST_RISE, FIRST_FALL) } else { (RISE, FALL) };
+        let lower = self.bytes_per_second.min(achieved) * fall;
+        let higher = (self.bytes_per_second * rise).min(achieved * 2.0);
+        self.is_starting &= matches!(commits, Commits::None | Commits::InTime);
         let (rate, least) = match commits {
             Commits::None if now >= self.wary_until => (achieved * 4.0, self.least),
             Commits::None | Commits::InTime => (higher, self.least * RISE),
@@ -161,6 +170,21 @@ mod tests {
             assert!(rates.iter().sum::<usize>() / rates.len() >= room * 3 / 4, "{rates:?}");
             assert!(rates.iter().filter(|&&it| it > room).count() <= rates.len() / 7, "{rates:?}");
         }
+    }
+
+    #[test]
+    fn stripes_fill_a_fast_link_within_three_seconds_beside_commits_that_are_in_time() {
+        assert_eq!(rates(200, 12, |_, _| Commits::InTime)[9..], [200; 3]);
+    }
+
+    #[test]
+    fn the_first_late_commit_ends_the_doubling_below_what_the_link_has_room_for() {
+        // Each review sees the commits of the one before.
+        let last = std::cell::Cell::new(0);
+        let commits =
+            |rate, _| if last.replace(rate) > 20 { Commits::Late } else { Commits::InTime };
+        let rates = rates(200, 20, commits);
+        assert_eq!(rates.iter().filter(|&&it| it > 20).count(), 2, "{rates:?}");
     }
 
     #[test]

@@ -40,6 +40,10 @@ impl Candidate {
         Candidate { hash: hash_of(position), written: ticks(stamp), slot }
     }
 
+    pub fn database(self) -> Database {
+        Database::of_slot(self.slot)
+    }
+
     /// The longer before `now` it was written, the greater this is.
     #[inline]
     pub fn age(self, now: Time) -> u32 {
@@ -67,13 +71,22 @@ pub struct Evictable<'a> {
 }
 
 /// A walk through all owned keys, in steps between which they may change.
-#[derive(Default)]
 pub struct Survey {
     slot: u16,
+    /// It ends before this slot.
+    end: u16,
     position: u64,
     pub found: Vec<Candidate>,
     /// The memory of the keys that may not be evicted.
     pub kept_bytes: usize,
+}
+
+impl Survey {
+    /// One of a single database, or else of all.
+    pub fn of(database: Option<Database>) -> Survey {
+        let slots = database.map_or(0..cluster::ALL_SLOTS as u16, Database::slots);
+        Survey { slot: slots.start, end: slots.end, position: 0, found: Vec::new(), kept_bytes: 0 }
+    }
 }
 
 impl Entry {
@@ -120,8 +133,10 @@ impl Keyspace {
 
     /// Looks at so many more keys. Returns whether the survey is complete.
     pub fn continue_survey(&self, survey: &mut Survey, mut looks: usize) -> bool {
-        let from = survey.slot;
-        for slot in self.owned().ranges().flat_map(|range| range.start.max(from)..range.end) {
+        let (from, end) = (survey.slot, survey.end);
+        for slot in
+            self.owned().ranges().flat_map(|range| range.start.max(from)..range.end.min(end))
+        {
             let entries = &self.slot(slot).entries;
             let first = if slot == from { entries.rank(survey.position) } else { 0 };
             for (position, entry) in entries.iter_from(first).reading_ahead() {

@@ -62,6 +62,17 @@ pub fn push(db: &mut Writer, key: &Bytes, end: End, items: &[Bytes]) -> Outcome 
     Ok(count(items.len()))
 }
 
+/// `key depth item`: leaves so many items between the new one and `end`.
+pub fn push_behind(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
+    let (prices, place) = (db.prices(), db.place(&args[1])?);
+    let list = current(db, place)?.ok_or(NO_SUCH_KEY)?;
+    let (depth, len) = ((integer(&args[2])? as usize).min(list.len()), list.len());
+    let index = if end == End::Left { depth } else { len - depth };
+    db.charge_request(list.seek_cost(index, prices) + list.rewrite_cost(prices));
+    db.edit(place, |entry| entry.list_mut().map(|mut list| list.insert(index, &args[3])))?;
+    Ok(count(len + 1))
+}
+
 pub fn pushx(db: &mut Writer, args: &[Bytes], end: End) -> Outcome {
     Ok(count(extend(db, db.place(&args[1])?, end, &args[2..])?.unwrap_or(0)))
 }

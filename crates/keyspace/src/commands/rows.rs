@@ -30,7 +30,8 @@ pub(super) const fn write(
 
 pub(super) const fn scripting(name: &'static str, access: Access) -> Command {
     let refuse: ReadFn = |_, _| Err(crate::errors::error("ERR only a shard can run scripts"));
-    row(Group::Scripting, name, -3, access, Handler::Read(refuse)).at(KeySpec::Counted { at: 2 })
+    let row = row(Group::Scripting, name, -3, access, Handler::Read(refuse));
+    Command { hands_out: matches!(access, Access::Write), ..row.at(KeySpec::Counted { at: 2 }) }
 }
 
 pub(super) const fn row(
@@ -53,12 +54,14 @@ pub(super) const fn row(
         group,
         level: Level::FIRST,
         later_options: &[],
+        earlier: None,
         syntax: "",
         summary: "",
         has_subcommands: false,
         spans_databases: false,
         claims: false,
         pushes: None,
+        hands_out: false,
         idle: None,
         divides: None,
         is_routed_by_channel: false,
@@ -69,6 +72,7 @@ pub(super) const fn row(
         notifies: Notifies::OwnName,
         shows_values: !matches!(group, Group::Key),
         overwrites: |_| false,
+        only_adds: |_| false,
         sets_ttl: |_| false,
         handler,
         timeout: None,
@@ -92,6 +96,10 @@ impl Command {
 
     pub(super) const fn later(self, later_options: &'static [(&'static str, Level)]) -> Self {
         Command { later_options, ..self }
+    }
+
+    pub(super) const fn below(self, level: Level, row: &'static Command) -> Self {
+        Command { earlier: Some((level, row)), ..self }
     }
 
     /// Its later options come after arguments whose number was fixed.
@@ -137,7 +145,15 @@ impl Command {
     }
 
     pub(super) const fn pushes(self, end: crate::End) -> Self {
-        Command { pushes: Some(end), ..self }
+        Command { pushes: Some(end), ..self }.only_adding(ALWAYS).hands_out()
+    }
+
+    pub(super) const fn only_adding(self, only_adds: ArgsTest) -> Self {
+        Command { only_adds, ..self }
+    }
+
+    pub(super) const fn hands_out(self) -> Self {
+        Command { hands_out: true, ..self }
     }
 
     /// With arguments that pass the test, it often changes nothing.

@@ -144,6 +144,14 @@ impl Recorder {
         self.0.iter_mut().for_each(|it| it.add(key, Event::Removed(origin, item)));
     }
 
+    /// Records what a `WB.TAKE` would have, had its job not been in doubt then.
+    pub fn note_lease(&mut self, list: &[u8], stream: &Bytes, item: &[u8]) {
+        self.begin_command("wb.take");
+        self.set_target(Some(stream));
+        self.note(list, Origin::List, item);
+        self.set_target(None);
+    }
+
     /// Call this before the items of these ranks are removed.
     pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, level: Level) {
         // The order of records gives them their ids, which must be the same on a replica of release 0.2.0.

@@ -158,6 +158,24 @@ impl Account {
     }
 }
 
+impl Remains {
+    /// Adds what another generator of the run has read.
+    pub fn add(&mut self, other: Remains) {
+        self.listed.0 |= other.listed.0;
+        self.listed_again.0 |= other.listed_again.0;
+        self.in_progress.0 |= other.in_progress.0;
+        self.booked_again.0 |= other.booked_again.0;
+        self.garbled += other.garbled;
+        for (mine, theirs) in
+            [(&mut self.booked, other.booked), (&mut self.unclaimed, other.unclaimed)]
+        {
+            if let Some(theirs) = theirs {
+                mine.get_or_insert_default().0 |= theirs.0;
+            }
+        }
+    }
+}
+
 /// Stored as the base64 of a Roaring bitmap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]

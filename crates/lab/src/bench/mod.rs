@@ -17,6 +17,7 @@ mod plan;
 pub mod plot;
 mod pool;
 mod preload;
+mod recipe;
 mod record;
 mod remains;
 mod report;
@@ -27,6 +28,7 @@ mod tally;
 
 pub use jobs::Verdict;
 pub use plan::{LoadKind, Part, Plan, Preload, Route, TimedFault};
+pub use recipe::{Claim, Enqueue, Recipe};
 pub use record::{FaultMark, Record};
 pub use report::{ALL, GeneratorHealth, Phase, Report, Row, Table};
 pub use route::SlotMap;

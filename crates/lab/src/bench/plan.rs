@@ -8,12 +8,15 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum, value_parser};
 
 use super::connection::Wait;
+use super::recipe::{Claim, Recipe};
 use super::taking::Taking;
 use crate::Login;
 use crate::local::Fault;
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum LoadKind {
+    /// Producers save a hash and queue its id; workers take it, read the hash and book the job
+    WholeJob,
     /// Workers in every region pop one list, while producers push as fast
     HotQueue,
     /// Workers wait in blocking pops on mostly empty lists, then read and update each job's hash
@@ -66,8 +69,8 @@ pub struct Plan {
     /// The most seconds to wait for late replies afterwards
     #[arg(long, value_name = "S", default_value_t = 10)]
     pub drain: u32,
-    /// Pops, jobs or operations a second [default: 25000 for hot-queue, 2500 for dispatch, 100000
-    /// for mixed]
+    /// Pops, jobs or operations a second [default: 5000 for whole-job, 25000 for hot-queue, 2500 for
+    /// dispatch, 100000 for mixed]
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     pub rate: Option<u64>,
     /// A fault for a local cluster, at a second of the measurement: '10:kill eu'; may be repeated
@@ -101,7 +104,7 @@ pub struct Plan {
     /// Connections that pop
     #[arg(long, default_value_t = 5000, help_heading = "Queues", value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
-    /// Connections that push [default: one for 25 workers, and at least four a node]
+    /// Connections that push [default: one for each worker of whole-job, else one for 25; and at least four a node]
     #[arg(long, help_heading = "Queues", value_parser = value_parser!(u32).range(1..))]
     pub producers: Option<u32>,
     /// Closed loop: each worker pops again as soon as it has its reply
@@ -116,7 +119,8 @@ pub struct Plan {
     /// Bytes in a job
     #[arg(long, default_value_t = 200, help_heading = "Queues", value_parser = value_parser!(u32).range(32..=1 << 20))]
     pub job_bytes: u32,
-    /// Jobs in the hot queue at the start [default: a second's worth, plus two for each pop in flight]
+    /// Jobs in the hot queue at the start [default: a second's worth, plus two for each pop in
+    /// flight; for a closed whole-job, two for each that the workers can hold]
     #[arg(long, help_heading = "Queues")]
     pub backlog: Option<u64>,
     /// A hash tag for the hot queue's list, so that runs which are compared use the same shard
@@ -131,6 +135,9 @@ pub struct Plan {
     /// Jobs that a dispatch producer submits at once
     #[arg(long, default_value_t = 20, help_heading = "Queues", value_parser = value_parser!(u32).range(1..))]
     pub burst: u32,
+
+    #[command(flatten)]
+    pub recipe: Recipe,
 
     /// Keys, of 7.6 KB on average
     #[arg(long, default_value_t = 100_000, help_heading = "Mixed", value_parser = value_parser!(u32).range(100..))]
@@ -170,8 +177,24 @@ impl Plan {
         self.wait.map(|replicas| Wait { replicas, on_disk: self.on_disk })
     }
 
+    pub(super) fn check(&self) -> Result<()> {
+        let Recipe { claim, count, tagged, .. } = self.recipe;
+        ensure!(
+            self.part.count == 1 || self.start_at.is_some() || self.preload == Preload::Only,
+            "parts need a common --start-at"
+        );
+        ensure!(claim != Claim::Move || count == 1, "BLMOVE takes one job, so leave out --count");
+        let spans_slots = self.load == LoadKind::WholeJob && !tagged;
+        ensure!(
+            !spans_slots || self.route == Route::Gateway,
+            "a cluster client's transaction needs one slot, so add --tagged"
+        );
+        Ok(())
+    }
+
     pub fn rate(&self) -> u64 {
         self.rate.unwrap_or(match self.load {
+            LoadKind::WholeJob => 5_000,
             LoadKind::HotQueue => 25_000,
             LoadKind::Dispatch => 2_500,
             LoadKind::Mixed => 100_000,
@@ -182,7 +205,7 @@ impl Plan {
     pub(crate) fn hot_rate(&self) -> Option<u64> {
         match self.load {
             LoadKind::HotQueue => Some(self.rate()),
-            LoadKind::Dispatch => None,
+            LoadKind::Dispatch | LoadKind::WholeJob => None,
             LoadKind::Mixed => self.hot_queue,
         }
     }
@@ -203,6 +226,11 @@ impl Plan {
             format!("hot-queue: {workers} workers{taking}, {pace}{batch}")
         });
         let other = match self.load {
+            LoadKind::WholeJob => {
+                let pace =
+                    if self.closed { "closed loop".into() } else { format!("{rate} jobs/s") };
+                Some(format!("whole-job: {workers} workers, {pace}{}", self.recipe.describe()))
+            }
             LoadKind::HotQueue => None,
             LoadKind::Dispatch => Some(format!(
                 "dispatch: {workers} workers, {lists} lists, {rate} jobs/s in bursts of {burst}"

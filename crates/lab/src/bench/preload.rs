@@ -11,7 +11,9 @@ use super::connection::{Failure, classify};
 use super::jobs::{Account, Job, JobIds};
 use super::loads::{Keys, Setting};
 use super::plan::LoadKind;
+use super::recipe::Claim;
 use super::route::Pipeline;
+use super::taking::Taking;
 use crate::Node;
 use crate::system::Interrupt;
 
@@ -156,6 +158,13 @@ pub(super) fn fill_queues(
 fn fill(filler: &mut Filler, interrupt: &Interrupt) -> Result<()> {
     let (setting, plan) = (filler.setting, filler.setting.plan);
     let mut backlogs = Vec::new();
+    if plan.load == LoadKind::WholeJob && plan.recipe.claim == Claim::Group {
+        // With no jobs, this only makes the group.
+        let (stream, mut client) = (setting.hot_list(), setting.pipeline(filler.nodes[0])?);
+        client.queue_for(stream.as_bytes(), &Taking::Group.fill(stream.as_bytes()));
+        let reply = client.receive()?;
+        ensure!(!reply.is_error(), "cannot make the group: {reply:?}");
+    }
     if let Some(rate) = plan.hot_rate() {
         let in_flight = u64::from(plan.workers) * u64::from(plan.pipeline);
         backlogs.push((setting.hot_list(), plan.backlog.unwrap_or(rate + 2 * in_flight)));

@@ -37,6 +37,9 @@ pub struct Record {
     pub(super) broken_examples: BTreeSet<String>,
     pub(super) account: Account,
     pub(super) remains: Option<Remains>,
+    /// Some part could not read its remains.
+    #[serde(default)]
+    pub(super) is_unchecked: bool,
     /// Whatever makes the numbers less than they seem.
     pub(super) warnings: Vec<String>,
 }
@@ -97,7 +100,10 @@ impl Record {
         self.faults.extend(other.faults);
         self.add_examples(other.wrong_examples, other.broken_examples);
         self.account.add(&other.account);
-        self.remains = self.remains.take().or(other.remains);
+        self.is_unchecked |= other.is_unchecked;
+        if let Some(theirs) = other.remains {
+            self.remains.get_or_insert_default().add(theirs);
+        }
         self.warnings.extend(other.warnings);
         Ok(())
     }

@@ -8,22 +8,25 @@ use resp::Reply;
 
 use super::jobs::{Account, Job, JobSet, Remains};
 use super::loads::Setting;
+use super::plan::LoadKind;
+use super::recipe::Claim;
 use super::route::Pipeline;
 use super::taking::{Taking, all_bookings_of, leases_of, token_and_item};
 use crate::Node;
 use crate::system::Interrupt;
 
+const READS_AT_ONCE: usize = 1024;
 const PAGE_BYTES: usize = 4 << 20;
 /// A pop whose reply was lost reaches the ledger some seconds later.
 pub(super) const LEDGER_DELAY: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Asks the nodes in turn until one answers. If the whole run's `account` is known and finds jobs
+/// Asks the nodes in turn until one answers. If `account` is the whole run's and finds jobs
 /// missing, asks again for a while, as they may be on their way to the ledger.
 pub(super) fn read(
     setting: &Setting,
     nodes: &[Node],
-    account: Option<&Account>,
+    account: &Account,
     interrupt: &Interrupt,
 ) -> Result<Remains> {
     let (began, mut node) = (Instant::now(), 0);
@@ -33,12 +36,21 @@ pub(super) fn read(
         let is_late = began.elapsed() > PATIENCE;
         let mut remains = Remains::default();
         let outcome = setting.datasets(nodes).iter().try_for_each(|nodes| {
-            read_from(&mut setting.pipeline(nodes[node % nodes.len()])?, setting, &mut remains)
+            let client = &mut setting.pipeline(nodes[node % nodes.len()])?;
+            client.set_timeout(Duration::from_secs(5))?;
+            if setting.plan.part.index == 0 {
+                read_queues(client, setting, &mut remains)?;
+            }
+            if setting.plan.load == LoadKind::WholeJob {
+                read_hashes(client, setting, account, &mut remains)?;
+            }
+            Ok(())
         });
         match outcome {
             Ok(()) => {
                 // A booking that was still on its way can fall between the reads of the leases and of the bookings.
                 // A job that is really booked and leased can only become one that is booked twice, so asking again hides none.
+                let account = (setting.plan.part.count == 1).then_some(account);
                 let is_whole = account.map(|it| it.judge(&remains)).is_none_or(|verdict| {
                     let racing = remains
                         .booked
@@ -62,18 +74,28 @@ pub(super) fn read(
 }
 
 fn all_lists(setting: &Setting) -> Vec<String> {
-    let hot = setting.plan.hot_rate().map(|_| setting.hot_list());
+    let has_hot = setting.plan.hot_rate().is_some() || setting.plan.load == LoadKind::WholeJob;
+    let hot = has_hot.then(|| setting.hot_list());
     hot.into_iter().chain(setting.lists()).collect()
 }
 
-fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) -> Result<()> {
-    client.set_timeout(Duration::from_secs(5))?;
+/// The lists of a list's jobs in progress.
+fn in_progress_of(setting: &Setting, list: &str) -> Vec<String> {
+    match (setting.plan.load, setting.plan.recipe.claim) {
+        (LoadKind::WholeJob, Claim::Move) => {
+            (0..setting.plan.workers.into()).map(|worker| setting.taken_by(worker)).collect()
+        }
+        _ => vec![Setting::in_progress(list)],
+    }
+}
+
+fn read_queues(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) -> Result<()> {
     let bytes = setting.item_bytes();
     for list in all_lists(setting) {
         let (waiting, taken) = match setting.taking_of(&list) {
             Taking::Pop => (
                 read_list(client, &list, bytes)?,
-                read_list(client, &Setting::in_progress(&list), bytes)?,
+                read_short_lists(client, &in_progress_of(setting, &list), bytes)?,
             ),
             Taking::Lease | Taking::Booking => (
                 read_list(client, &list, bytes)?,
@@ -104,14 +126,40 @@ fn read_from(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) ->
     Ok(())
 }
 
+fn number(reply: &Reply) -> Option<u64> {
+    let Reply::Bulk(text) = reply else { return None };
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+/// Reads the count of bookings in the hash of each whole job that this generator knows of.
+fn read_hashes(
+    client: &mut Pipeline,
+    setting: &Setting,
+    account: &Account,
+    remains: &mut Remains,
+) -> Result<()> {
+    let ids = Vec::from_iter(&account.pushed.0 | &account.perhaps_pushed.0 | &account.taken.0);
+    let (prefix, JobSet(booked)) = (setting.hash_prefix(), remains.booked.get_or_insert_default());
+    for some in ids.chunks(READS_AT_ONCE) {
+        some.iter().for_each(|id| client.queue(&["HGET", &format!("{prefix}{id:x}"), "booked"]));
+        for &id in some {
+            match client.receive()? {
+                Reply::Nil => {}
+                reply if let Some(count) = number(&reply) => {
+                    booked.insert(id);
+                    remains.booked_again.0.extend((count != 1).then_some(id));
+                }
+                other => bail!("HGET got {other:?}"),
+            }
+        }
+    }
+    Ok(())
+}
+
 fn read_bookings(client: &mut Pipeline, list: &str, remains: &mut Remains) -> Result<()> {
-    let number = |reply: &Reply| match reply {
-        Reply::Bulk(text) => str::from_utf8(text).ok()?.parse::<u64>().ok(),
-        _ => None,
-    };
     let JobSet(booked) = remains.booked.get_or_insert_default();
     let hashes = Vec::from_iter(all_bookings_of(list));
-    for some in hashes.chunks(1024) {
+    for some in hashes.chunks(READS_AT_ONCE) {
         some.iter().for_each(|hash| client.queue(&["HGETALL", hash]));
         for hash in some {
             let reply = client.receive()?;
@@ -164,6 +212,23 @@ fn read_list(client: &mut Pipeline, list: &str, item_bytes: usize) -> Result<Vec
     }
 }
 
+fn read_short_lists(
+    client: &mut Pipeline,
+    lists: &[String],
+    item_bytes: usize,
+) -> Result<Vec<Option<u64>>> {
+    let mut ids = Vec::new();
+    for some in lists.chunks(READS_AT_ONCE) {
+        some.iter().for_each(|list| client.queue(&["LRANGE", list, "0", "-1"]));
+        for _ in some {
+            let reply = client.receive()?;
+            let Reply::Array(items) = reply else { bail!("LRANGE got {reply:?}") };
+            ids.extend(items.iter().map(|item| id_of(item, item_bytes)));
+        }
+    }
+    Ok(ids)
+}
+
 fn last_delivered(client: &mut Pipeline, stream: &str) -> Result<String> {
     client.queue_for(stream.as_bytes(), &["XINFO", "GROUPS", stream]);
     let reply = client.receive()?;
@@ -208,7 +273,7 @@ fn id_of(item: &Reply, item_bytes: usize) -> Option<u64> {
 /// Deletes the run's lists through the first node that will. They are only litter if none does.
 pub(super) fn delete_lists(setting: &Setting, nodes: &[Node]) {
     let mut lists = all_lists(setting);
-    if matches!(setting.plan.take, Taking::Lease | Taking::Booking) {
+    if matches!(setting.taking_of(&setting.hot_list()), Taking::Lease | Taking::Booking) {
         lists.push(leases_of(&setting.hot_list()));
     }
     if setting.plan.take == Taking::Booking {

@@ -80,7 +80,7 @@ impl Report {
     }
 
     pub fn for_seconds(record: &Record, seconds: Range<u32>) -> Report {
-        let is_whole = record.parts.len() == record.part_count as usize;
+        let is_whole = record.parts.len() == record.part_count as usize && !record.is_unchecked;
         let jobs =
             record.remains.as_ref().filter(|_| is_whole).map(|left| record.account.judge(left));
         let tallies = record.tallies.values().flat_map(BTreeMap::values).flatten();
@@ -106,7 +106,7 @@ impl Report {
         }
     }
 
-    /// The class that the load is about: pops, pickups or reads.
+    /// The class that the load is about: bookings, pops, pickups or reads.
     pub fn main_class(&self) -> Option<Class> {
         self.latency.keys().next().copied()
     }

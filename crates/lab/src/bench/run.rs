@@ -12,11 +12,12 @@ use anyhow::{Context as _, Result, bail, ensure};
 
 use super::generator::{self, Context, Message};
 use super::jobs::JobIds;
-use super::loads::{Dispatch, HotQueue, Mixed, Setting, Share};
+use super::loads::{Dispatch, HotQueue, Mixed, Setting, Share, WholeJob};
 use super::plan::{LoadKind, Plan, Preload, Route};
 use super::record::{FaultMark, Record};
 use super::report::{Row, show_ms};
 use super::route::SlotMap;
+use super::tally::Class;
 use super::{preload, remains};
 use crate::local::Cluster;
 use crate::system::{Interrupt, cores, raise_file_limit};
@@ -29,6 +30,7 @@ const PIPELINE_GAIN_MAX: u64 = 12;
 
 /// Runs the plan, or this process's part of it. There is no record if it only preloads.
 pub fn run(plan: &Plan, interrupt: &Interrupt) -> Result<Option<Record>> {
+    plan.check()?;
     let all_nodes = take_turns_by_region(read_nodes(&plan.nodes)?);
     let setting = setting(plan, &all_nodes)?;
     if plan.load == LoadKind::Mixed && plan.preload != Preload::No {
@@ -39,7 +41,6 @@ pub fn run(plan: &Plan, interrupt: &Interrupt) -> Result<Option<Record>> {
             return Ok(None);
         }
     }
-    ensure!(plan.part.count == 1 || plan.start_at.is_some(), "parts need a common --start-at");
     let mut record = Record {
         load: plan.describe(),
         run: setting.run,
@@ -52,17 +53,22 @@ pub fn run(plan: &Plan, interrupt: &Interrupt) -> Result<Option<Record>> {
         ..Record::default()
     };
     let start = generate(&setting, &mut record, interrupt)?;
-    if plan.part.index == 0 {
+    // Only the generator that made a job knows the key of its hash.
+    if plan.part.index == 0 || plan.load == LoadKind::WholeJob {
         if plan.part.count > 1 {
             let others_end = seconds(plan.warmup + plan.duration + plan.drain);
             interrupt.sleep_until(start + others_end + remains::LEDGER_DELAY)?;
         }
-        let account = (plan.part.count == 1).then_some(&record.account);
-        match remains::read(&setting, &all_nodes, account, interrupt) {
+        match remains::read(&setting, &all_nodes, &record.account, interrupt) {
             Ok(remains) => record.remains = Some(remains),
-            Err(error) => record.warnings.push(format!("losses were not checked: {error:#}")),
+            Err(error) => {
+                record.is_unchecked = true;
+                record.warnings.push(format!("losses were not checked: {error:#}"));
+            }
         }
         interrupt.check()?;
+    }
+    if plan.part.index == 0 {
         remains::delete_lists(&setting, &all_nodes);
     }
     Ok(Some(record))
@@ -75,11 +81,19 @@ fn setting<'a>(plan: &'a Plan, all_nodes: &[Node]) -> Result<Setting<'a>> {
     }
     let mut nodes = all_nodes.to_vec();
     nodes.retain(|node| plan.only.is_empty() || plan.only.iter().any(|name| is_named(node, name)));
+    // A region's clients use its gateways if it has some, unless they go straight to the keys or are sent to a node by name.
+    let has_gateways = |region: &str| {
+        plan.route == Route::Gateway
+            && all_nodes.iter().any(|it| it.gateway_only && it.region == region)
+    };
+    nodes.retain(|it| it.gateway_only == has_gateways(&it.region) || plan.only.contains(&it.name));
     let run = plan.start_at.unwrap_or_else(|| rand::random::<u32>().into());
     let mut maps = BTreeMap::new();
     // The direct route asks the servers, so it makes no map that no client would use.
     for region in regions_of(if plan.route == Route::Direct { &nodes } else { all_nodes }) {
-        let servers = Vec::from_iter(all_nodes.iter().filter(|node| node.region == region));
+        let servers = Vec::from_iter(
+            all_nodes.iter().filter(|node| node.region == region && !node.gateway_only),
+        );
         if let Some(map) = SlotMap::of_region(plan.route, &servers, &plan.login)? {
             maps.insert(region, map);
         }
@@ -163,6 +177,9 @@ fn spawn_generators<'s>(
                 LoadKind::Dispatch => {
                     generator::spawn(scope, context, Dispatch::new(setting, share))
                 }
+                LoadKind::WholeJob => {
+                    generator::spawn(scope, context, WholeJob::new(setting, share))
+                }
                 LoadKind::Mixed => generator::spawn(scope, context, Mixed::new(setting, share)),
             };
         }
@@ -181,6 +198,10 @@ fn thread_count(plan: &Plan, kind: LoadKind, rate: u64) -> Result<u32> {
             let in_flight = u64::from(plan.workers) * u64::from(plan.pipeline);
             let rate = if plan.closed { rate.max(5 * in_flight) } else { rate };
             (plan.workers, 2 * rate / u64::from(plan.pipeline).min(PIPELINE_GAIN_MAX))
+        }
+        LoadKind::WholeJob => {
+            let in_flight = u64::from(plan.workers) * u64::from(plan.recipe.count);
+            (plan.workers, 6 * if plan.closed { 4 * in_flight } else { rate })
         }
         LoadKind::Dispatch => (plan.workers, 6 * rate),
         LoadKind::Mixed => (plan.connections / 2, rate),
@@ -264,7 +285,8 @@ fn progress(record: &Record, second: u32) -> String {
     let mut line = format!("{:3} s", second + 1);
     if let Some(class) = record.main_class() {
         let row = |region| Row::new(record, class, region, second..second + 1);
-        line += &format!("{:8} {}s/s  p99 ms:", row(None).per_second, class.name());
+        let unit = if class == Class::Booked { "job" } else { class.name() };
+        line += &format!("{:8} {unit}s/s  p99 ms:", row(None).per_second);
         for region in &record.regions {
             line += &format!("  {region} {:>5}", show_ms(row(Some(region)).p99_ms));
         }

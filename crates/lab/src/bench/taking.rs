@@ -4,7 +4,7 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use resp::Reply;
 
-const GROUP: &[u8] = b"workers";
+pub(super) const GROUP: &str = "workers";
 
 /// No run lasts this many milliseconds, so a job that is taken twice is always a fault.
 const LEASE: &[u8] = b"86400000";
@@ -69,7 +69,7 @@ impl Taking {
             Taking::Group => vec![
                 b"XREADGROUP",
                 b"GROUP",
-                GROUP,
+                GROUP.as_bytes(),
                 worker,
                 b"COUNT",
                 b"1",
@@ -91,7 +91,7 @@ impl Taking {
     ) -> Vec<Vec<&'a [u8]>> {
         let done = || vec![b"WB.DONE", leases, token];
         match self {
-            Taking::Group => vec![vec![b"XACKDEL", queue, GROUP, b"IDS", b"1", token]],
+            Taking::Group => vec![vec![b"XACKDEL", queue, GROUP.as_bytes(), b"IDS", b"1", token]],
             Taking::Booking => {
                 vec![vec![b"MULTI"], done(), vec![b"HINCRBY", bookings, job, b"1"], vec![b"EXEC"]]
             }

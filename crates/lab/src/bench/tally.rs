@@ -11,6 +11,8 @@ pub(super) const SECOND: Micros = 1_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Class {
+    /// The time from the first byte of a job until the reply that books it.
+    Booked,
     Pop,
     /// The time from a push until a parked worker has the job.
     Pickup,
@@ -24,6 +26,7 @@ pub enum Class {
 impl Class {
     pub fn name(self) -> &'static str {
         match self {
+            Class::Booked => "booked",
             Class::Pop => "pop",
             Class::Pickup => "pickup",
             Class::Read => "read",

@@ -6,18 +6,21 @@ use std::str::FromStr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use clap::{Parser, Subcommand};
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand, ValueEnum};
 use rustix::process::Signal;
 
-use super::network::{Faults, Impairment, LINKS};
+use super::network::{Faults, Impairment};
 use super::process::{self, Process};
+use super::shim::{Disk, Knob, Shim};
 use super::state::State;
 use super::{Cluster, GRACE};
 use crate::system::raise_file_limit;
 
 /// How long `start` waits to see a node listen. A node with much to load may take longer.
 const LISTEN_WAIT: Duration = Duration::from_secs(3);
+
+const SLOW_SYNC: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand, Clone, Debug, PartialEq)]
 pub enum Fault {
@@ -48,7 +51,11 @@ pub enum Fault {
         #[command(flatten)]
         how: Impairment,
     },
-    /// End all cuts and slowness
+    /// Silently cut nodes off from other regions, but not from their own. Needs `up --deep-faults`
+    Strand { target: String },
+    /// Break the disks of nodes, or make them `sound` again. Needs `up --deep-faults`
+    Disk { target: String, how: Disk },
+    /// End all cuts and slowness of links
     Heal,
 }
 
@@ -84,6 +91,11 @@ impl fmt::Display for Fault {
                 write!(f, "cut {}{}", link(region, other), if *one_way { " --one-way" } else { "" })
             }
             Fault::Slow { region, other, .. } => write!(f, "slow {}", link(region, other)),
+            Fault::Strand { target } => write!(f, "strand {target}"),
+            Fault::Disk { target, how } => {
+                let how = how.to_possible_value().expect("none is hidden");
+                write!(f, "disk {target} {}", how.get_name())
+            }
             Fault::Heal => write!(f, "heal"),
         }
     }
@@ -102,6 +114,8 @@ impl Cluster {
             Fault::Cut { region, other, one_way: false } => self.cut(region, other.as_deref()),
             Fault::Cut { region, other, .. } => self.cut_one_way(region, other.as_deref()),
             Fault::Slow { region, other, how } => self.slow(region, other.as_deref(), *how),
+            Fault::Strand { target } => self.change_network(|faults| self.strand(faults, target)),
+            Fault::Disk { target, how } => self.break_disks(target, *how),
             Fault::Heal => self.heal(),
         }
     }
@@ -190,15 +204,34 @@ impl Cluster {
                     faults.cut(region, other.as_deref(), *one_way)
                 }
                 Fault::Slow { region, other, how } => faults.impair(region, other.as_deref(), *how),
+                Fault::Strand { target } => self.strand(faults, target),
                 _ => anyhow::bail!("\"{fault}\" is not a fault of the network"),
             })
         })
     }
 
+    pub fn break_disks(&self, target: &str, how: Disk) -> Result<()> {
+        let state = State::require(&self.dir)?;
+        let shim = shim_of(&state)?;
+        self.select(target)?.into_iter().map(|node| state.layout.name(node)).try_for_each(|node| {
+            shim.set(&node, Knob::SyncDelayMicros, SLOW_SYNC.as_micros() as i64)?;
+            shim.set(&node, Knob::Disk, how as i64)
+        })
+    }
+
+    fn strand(&self, faults: &mut Faults, target: &str) -> Result<()> {
+        let state = State::require(&self.dir)?;
+        shim_of(&state)?;
+        ensure!(!state.layout.wan.packets, "with --packets, only whole regions can be cut off");
+        let ports = self.select(target)?.into_iter().map(|it| state.layout.peer_addr(it).port());
+        faults.stranded.extend(ports);
+        Ok(())
+    }
+
     fn change_network(&self, change: impl FnOnce(&mut Faults) -> Result<()>) -> Result<()> {
         self.change(|state| {
             change(&mut state.faults)?;
-            (0..LINKS.len()).try_for_each(|link| state.send_conditions(link))
+            state.layout.links().try_for_each(|link| state.send_conditions(link))
         })
     }
 
@@ -212,4 +245,9 @@ impl Cluster {
     fn running(&self, state: &State, target: &str) -> Result<Vec<Process>> {
         Ok(self.select(target)?.into_iter().filter_map(|node| state.running(node)).collect())
     }
+}
+
+fn shim_of(state: &State) -> Result<Shim> {
+    Shim::of(&state.program)
+        .context("this fault needs a cluster from `waybill local up --deep-faults`")
 }

@@ -14,11 +14,10 @@ use node::redis_client::Credentials;
 use rustix::process::Signal;
 use toml_edit::{DocumentMut, Item, Table, value};
 
-use super::layout::{Server, free_ports};
-use super::network::LINKS;
+use super::layout::{LOG_ONLY, Server, free_ports};
 use super::process::Process;
 use super::state::{self, State};
-use super::{Cluster, GRACE, Size, launch, process};
+use super::{Cluster, GRACE, REGIONS, Size, launch, process};
 use crate::proxy;
 use crate::system::raise_file_limit;
 
@@ -44,6 +43,10 @@ impl Cluster {
         rebalance: impl FnOnce(Credentials, &[ShardId]) -> Result<()>,
     ) -> Result<()> {
         launch::check_size(size)?;
+        ensure!(
+            size.regions == REGIONS.len() || !self.has_log_only(),
+            "a cluster with a log-only node keeps its four regions"
+        );
         raise_file_limit();
         let _lock = state::lock_resizing(&self.dir)?;
         self.check_keeps_holders(size)?;
@@ -58,17 +61,49 @@ impl Cluster {
         moved.and(finished)
     }
 
+    /// Gives the running cluster its log-only node. `program` runs the proxies.
+    pub fn add_log_only(&self, program: &std::path::Path) -> Result<()> {
+        let _lock = state::lock_resizing(&self.dir)?;
+        self.change(|state| {
+            ensure!(!state.helpers.is_empty(), "the cluster is down; use `waybill local up`");
+            if state.layout.log_only_table.is_none() {
+                let mut next = state.clone();
+                next.take_in_applied_file(&self.dir)?;
+                next.layout.add_log_only()?;
+                next.layout.placement.revision += 1;
+                next.joining.push(LOG_ONLY);
+                Config::parse(&next.cluster_file()?)?;
+                *state = next;
+            }
+            self.start_proxies(state, program)?;
+            self.publish(state)
+        })?;
+        self.reload()?;
+        self.change(|state| {
+            self.form_joining(state)?;
+            self.start_nodes(state, &[LOG_ONLY])
+        })
+    }
+
     /// A column is removed with its machines, and one of those may have taken a seat in another.
     fn check_keeps_holders(&self, size: Size) -> Result<()> {
         let layout = self.layout();
         if layout.server != Server::Waybill {
             return Ok(());
         }
+        ensure!(
+            layout.gateways == 0 || size.regions == layout.placement.size().regions,
+            "a local cluster with --gateways keeps its regions"
+        );
         let config = node::news::locate(&self.config_path())?;
-        let stays =
-            |node: usize| layout.column(node) < size.shards && layout.region(node) < size.regions;
+        let columns = layout.placement.columns(size.shards);
+        let stays = |node: usize| {
+            node == LOG_ONLY || layout.column(node) < columns && layout.region(node) < size.regions
+        };
         for name in layout.nodes().filter(|&it| !stays(it)).map(|it| layout.name(it)) {
-            let is_needed = config.seat_of(&name, None).is_some_and(|seat| stays(seat.0));
+            let is_needed = config
+                .seat_of(&name, None)
+                .is_some_and(|seat| layout.tables().get(seat.0).is_none_or(|&it| stays(it)));
             ensure!(
                 !is_needed,
                 "{name} would go, but holds a seat that stays; `waybill drain` it first"
@@ -130,7 +165,8 @@ impl Cluster {
     fn plan_extension(&self, state: &mut State, size: Size) -> Result<()> {
         let old = state.layout.clone();
         let mut new = old.clone();
-        for column in old.placement.size().shards..size.shards {
+        let columns = |size: Size| old.placement.columns(size.shards);
+        for column in columns(old.placement.size())..columns(size) {
             new.placement.added_ports.insert(column, free_ports(1)?);
         }
         new.placement.extend(size);
@@ -148,7 +184,7 @@ impl Cluster {
         state.save(&self.dir)?;
         self.write_cluster_file(state)?;
         let layout = &state.layout;
-        (0..LINKS.len())
+        (0..layout.proxies().len())
             .try_for_each(|link| proxy::set_routes(layout.control_addr(link), layout.routes(link)))
     }
 

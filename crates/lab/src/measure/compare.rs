@@ -23,6 +23,12 @@ pub struct Compare {
     /// A name in PATH, or an absolute path. Redis 7.2 or later will do too
     #[arg(long, value_name = "PROGRAM", default_value = "valkey-server")]
     valkey: String,
+    /// More arguments of `bench` for Valkey alone, such as `--claim move` for the whole job
+    #[arg(long, value_name = "ARGUMENTS", default_value = "", allow_hyphen_values = true)]
+    valkey_bench: String,
+    /// More options of `local up` for Waybill alone, such as `--shards 3`
+    #[arg(long, value_name = "OPTIONS", default_value = "", allow_hyphen_values = true)]
+    waybill_up: String,
     /// Runs of each system
     #[arg(long, default_value_t = 3)]
     rounds: u32,
@@ -75,7 +81,7 @@ impl Compare {
         let waybill = |name: &str, rig, up: &str| System {
             name: name.into(),
             rig,
-            up: up.into(),
+            up: format!("{up} {}", self.waybill_up),
             wait: String::new(),
         };
         let mut systems = vec![
@@ -94,7 +100,7 @@ impl Compare {
                     name: format!("{valkey} WAITAOF 1 {replicas}{label}"),
                     rig: self.rig.running(None),
                     up: format!("{server} {on_disk} {threads}"),
-                    wait: format!("--wait {replicas} --on-disk"),
+                    wait: format!("--wait {replicas} --on-disk {}", self.valkey_bench),
                 });
             }
         }

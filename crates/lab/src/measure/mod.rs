@@ -8,9 +8,12 @@ mod admission;
 mod compare;
 mod cost;
 mod cpu;
+mod faults;
 mod fleet;
 mod large;
 mod lossy;
+#[cfg(target_os = "linux")]
+mod machine;
 mod neighbour;
 mod returning;
 mod rig;
@@ -18,6 +21,7 @@ mod rows;
 mod storage;
 mod streamed;
 mod summary;
+mod teams;
 
 use anyhow::Result;
 
@@ -26,13 +30,17 @@ use crate::system::Interrupt;
 #[derive(clap::Subcommand)]
 pub enum Scenario {
     Local(rows::Rows),
+    Faults(faults::Faults),
     Lossy(lossy::Lossy),
     Streamed(streamed::Streamed),
     Loaders(admission::Loaders),
     Overload(admission::Overload),
     Room(admission::Room),
+    Teams(teams::Teams),
     Compare(compare::Compare),
     Fleet(fleet::Fleet),
+    #[cfg(target_os = "linux")]
+    Machine(machine::Machine),
     Scaling(cpu::Scaling),
     ReadCpu(cpu::ReadCpu),
     Heal(returning::Heal),
@@ -49,13 +57,17 @@ impl Scenario {
         let interrupt = Interrupt::on_signals;
         match self {
             Scenario::Local(it) => it.run(&interrupt()?),
+            Scenario::Faults(it) => it.run(&interrupt()?),
             Scenario::Lossy(it) => it.run(&interrupt()?),
             Scenario::Streamed(it) => it.run(&interrupt()?),
             Scenario::Loaders(it) => it.run(&interrupt()?),
             Scenario::Overload(it) => it.run(&interrupt()?),
             Scenario::Room(it) => it.run(&interrupt()?),
+            Scenario::Teams(it) => it.run(&interrupt()?),
             Scenario::Compare(it) => it.run(&interrupt()?),
             Scenario::Fleet(it) => it.run(),
+            #[cfg(target_os = "linux")]
+            Scenario::Machine(it) => it.run(&interrupt()?),
             Scenario::Scaling(it) => it.run(&interrupt()?),
             Scenario::ReadCpu(it) => it.run(&interrupt()?),
             Scenario::Heal(it) => it.run(&interrupt()?),

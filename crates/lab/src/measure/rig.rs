@@ -52,14 +52,29 @@ impl Rig {
         Rig { program, set: Vec::new(), ..self.clone() }
     }
 
+    /// The build of waybill that runs the nodes.
+    pub fn program(&self) -> Result<PathBuf> {
+        Ok(self.program.as_ref().map_or_else(env::current_exe, fs::canonicalize)?)
+    }
+
+    /// The same, with a script that runs [`Rig::program`] in its own way.
+    pub fn through(&self, launcher: PathBuf) -> Rig {
+        Rig { program: Some(launcher), ..self.clone() }
+    }
+
     /// Starts a cluster with these options of `local up`, and with the user's.
     pub fn up<'a>(&'a self, options: &str, interrupt: &'a Interrupt) -> Result<Trial<'a>> {
         let folder = tempfile::tempdir_in(self.dir.clone().unwrap_or_else(env::temp_dir))?;
-        let Wan { jitter_ms, loss_percent, burst_ms, packets } = self.wan;
+        let Wan { jitter_ms, loss_percent, burst_ms, packets, inside_rtt_ms, inside_jitter_ms } =
+            self.wan;
         let mut more = words(&self.up)?;
-        for (option, value) in
-            [("--jitter", jitter_ms.into()), ("--loss", loss_percent), ("--burst", burst_ms.into())]
-        {
+        for (option, value) in [
+            ("--jitter", jitter_ms.into()),
+            ("--loss", loss_percent),
+            ("--burst", burst_ms.into()),
+            ("--inside-rtt", inside_rtt_ms.into()),
+            ("--inside-jitter", inside_jitter_ms.into()),
+        ] {
             more.extend(if value > 0.0 { vec![option.into(), value.to_string()] } else { vec![] });
         }
         let mut up = waybill()?;

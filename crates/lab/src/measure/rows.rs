@@ -66,7 +66,25 @@ fn rows() -> BTreeMap<String, (&'static str, Option<String>, Beside)> {
     let large =
         Neighbours(&[("us-east-0", SET), ("eu-0", SET), ("us-east-0", "-c 1 -r 16 -t get")]);
     let hot_key = &[("us-east-0", GET), ("us-east-1", GET), ("us-east-2", GET), ("us-east-3", GET)];
+    const KILLED: &str = "--fault '8:kill eu' --fault '18:start eu'";
+    const CUT: &str = "--fault '8:cut ap' --fault 18:heal";
     let table = [
+        ("job", "--shards 3", "whole-job", "", Nothing),
+        ("job-multi", "--shards 3", "whole-job", "--enqueue multi", Nothing),
+        ("job-move", "--shards 3", "whole-job", "--claim move", Nothing),
+        ("job-group", "--shards 3", "whole-job", "--claim group", Nothing),
+        (
+            "job-nearest",
+            r#"--shards 3 --set 'tuning.commit = "nearest"'"#,
+            "whole-job",
+            "",
+            Nothing,
+        ),
+        ("job-closed", "--shards 3", "whole-job", "--closed", Nothing),
+        ("job-behind", "--shards 3", "whole-job", "--closed --take-behind", Nothing),
+        ("job-tens", "--shards 3", "whole-job", "--closed --count 10", Nothing),
+        ("job-kill", "--shards 3", "whole-job", KILLED, Nothing),
+        ("job-cut", "--shards 3", "whole-job", CUT, Nothing),
         ("open", "", "hot-queue", "", Nothing),
         ("closed", "", "hot-queue", "--closed", Nothing),
         ("closed-group", "", "hot-queue", "--closed --take group", Nothing),

@@ -37,7 +37,9 @@ fn class(report: &Report, class: Class, rows: &BTreeMap<String, Row>, shown: &[C
     let mut text = format!("{} {:.0}/s", class.name(), rows[ALL].per_second);
     for (name, ms) in shown {
         let figures = match class {
-            Class::Pop | Class::Pickup | Class::Read => by_region(report, |it| ms(&rows[it])),
+            Class::Booked | Class::Pop | Class::Pickup | Class::Read => {
+                by_region(report, |it| ms(&rows[it]))
+            }
             _ => figure(ms(&rows[ALL])),
         };
         text += &format!(" {name} {figures}");
@@ -53,7 +55,7 @@ fn class(report: &Report, class: Class, rows: &BTreeMap<String, Row>, shown: &[C
 /// `by_second` names the classes whose p99 is also shown over time.
 pub(super) fn summarise(report: &Report, by_second: &[String]) -> String {
     let main = report.main_class().unwrap_or(Class::Pop);
-    let is_central = |it: Class| it == main || it == Class::Read;
+    let is_central = |it: Class| it == main || it == Class::Pickup || it == Class::Read;
     let mut parts = Vec::new();
     for (&it, rows) in &report.latency {
         let is_refused = rows[ALL].misses.refused > 0 && report.phases.is_empty();

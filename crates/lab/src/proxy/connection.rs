@@ -36,6 +36,8 @@ pub(super) struct Side {
 pub(super) struct Connection {
     pub sides: [Side; 2],
     pub target: SocketAddr,
+    /// The peer port of the node that has dialled, if its address tells that.
+    pub dialer_port: u16,
 }
 
 /// What a connection borrows from the relay while it is served.
@@ -105,6 +107,12 @@ impl Side {
 }
 
 impl Connection {
+    /// Those of the link, but cut if either of its nodes is stranded.
+    pub fn conditions(&self, link: [Conditions; 2], stranded: &[u16]) -> [Conditions; 2] {
+        let is_cut = stranded.iter().any(|&it| it == self.dialer_port || it == self.target.port());
+        link.map(|it| Conditions { cut: it.cut || is_cut, ..it })
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.sides.iter().map(|side| side.sent.held_bytes()).sum()
     }

@@ -22,6 +22,7 @@ const LINE_BYTES_MAX: u64 = 1 << 20;
 pub(super) enum Setting {
     Conditions([Conditions; 2]),
     Routes(Vec<Route>),
+    Stranded(Vec<u16>),
 }
 
 pub(super) struct Change {
@@ -44,6 +45,12 @@ pub fn set_conditions(control: SocketAddr, conditions: [Conditions; 2]) -> Resul
 /// Returns once it listens for just these routes. The connections that it has made go on.
 pub fn set_routes(control: SocketAddr, routes: Vec<Route>) -> Result<()> {
     send(control, &Setting::Routes(routes))
+}
+
+/// Returns once it cuts all traffic to and from the nodes with these peer ports, and no longer that of others. A node's
+/// connections must come from the address 127.1.0.0 plus its port, and its UDP from that port.
+pub fn set_stranded(control: SocketAddr, ports: Vec<u16>) -> Result<()> {
+    send(control, &Setting::Stranded(ports))
 }
 
 fn send(control: SocketAddr, setting: &Setting) -> Result<()> {

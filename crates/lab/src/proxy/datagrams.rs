@@ -39,6 +39,7 @@ pub(super) struct Datagrams {
     received: VecDeque<(usize, Datagram)>,
     /// The packets that are about to be delivered.
     train: Option<Train>,
+    stranded: Vec<u16>,
     buffer: Vec<u8>,
 }
 
@@ -87,6 +88,7 @@ impl Datagrams {
             stand_ins: FxHashMap::default(),
             received: VecDeque::new(),
             train: None,
+            stranded: Vec::new(),
             buffer: vec![0; TRAIN_BYTES_MAX],
         }
     }
@@ -101,7 +103,8 @@ impl Datagrams {
             Some(dialler) => (1 - route.dialer, Ok(route.listen.port()), dialler),
             None => (route.dialer, self.stand_in(route, addr), route.target),
         };
-        if let (Ok(from_port), 1..=PAYLOAD_BYTES_MAX) = (from_port, stride) {
+        let is_cut = self.stranded.iter().any(|&it| it == addr.port() || it == to.port());
+        if let (Ok(from_port), 1..=PAYLOAD_BYTES_MAX, false) = (from_port, stride, is_cut) {
             let datagram =
                 |payload: &[u8]| (end, Datagram { from_port, to, payload: payload.into() });
             self.received.extend(self.buffer[..len].chunks(stride).map(datagram));
@@ -144,6 +147,10 @@ impl Ports for Datagrams {
             }
         }
         Ok(())
+    }
+
+    fn set_stranded(&mut self, ports: &[u16]) {
+        self.stranded = ports.into();
     }
 
     fn receive(&mut self, Token(port): Token) -> Option<(usize, Header, Datagram)> {

@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 pub use conditions::Conditions;
-pub use control::{set_conditions, set_routes};
+pub use control::{set_conditions, set_routes, set_stranded};
 pub use relay::Relay;
 
 /// What one proxy serves. The link's two ends are numbered 0 and 1.

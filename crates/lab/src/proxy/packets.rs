@@ -21,6 +21,9 @@ pub(super) trait Ports: Send + 'static {
 
     fn set_routes(&mut self, routes: &[Route]) -> Result<()>;
 
+    /// Drops what the nodes with these peer ports send or are sent, if it can tell them apart.
+    fn set_stranded(&mut self, _ports: &[u16]) {}
+
     /// Takes the next packet that waits at `token`, and says which end of the link sent it.
     fn receive(&mut self, token: Token) -> Option<(usize, Header, Self::Packet)>;
 
@@ -33,7 +36,7 @@ pub(super) trait Ports: Send + 'static {
 
 /// What the proxy's control connection changes.
 pub(super) trait Carrier: Send {
-    fn set_conditions(&self, conditions: [Conditions; 2]);
+    fn set_conditions(&self, conditions: [Conditions; 2], stranded: &[u16]);
     fn set_routes(&self, routes: &[Route]) -> Result<()>;
 }
 
@@ -94,8 +97,10 @@ impl<P: Ports> Link<P> {
 }
 
 impl<P: Ports> Carrier for Shared<P> {
-    fn set_conditions(&self, conditions: [Conditions; 2]) {
-        for (path, conditions) in self.lock().paths.iter_mut().zip(conditions) {
+    fn set_conditions(&self, conditions: [Conditions; 2], stranded: &[u16]) {
+        let mut link = self.lock();
+        link.ports.set_stranded(stranded);
+        for (path, conditions) in link.paths.iter_mut().zip(conditions) {
             path.conditions = conditions;
         }
     }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 use std::io::ErrorKind;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread;
@@ -47,6 +48,8 @@ pub struct Relay {
     changes: Receiver<Change>,
     packets: Box<dyn Carrier>,
     conditions: [Conditions; 2],
+    /// See [`control::set_stranded`].
+    stranded: Vec<u16>,
     /// Ids are never reused. A side's token is twice the id, plus `DIALER` or `TARGET`.
     connections: FxHashMap<usize, Connection>,
     next_id: usize,
@@ -78,6 +81,7 @@ impl Relay {
             changes,
             packets,
             conditions: link.conditions,
+            stranded: Vec::new(),
             connections: FxHashMap::default(),
             timers: BinaryHeap::new(),
             unfinished: Vec::new(),
@@ -139,7 +143,12 @@ impl Relay {
         if event.token() == CONTROL {
             while let Ok(change) = self.changes.try_recv() {
                 match &change.setting {
-                    Setting::Conditions(conditions) => self.change_conditions(*conditions),
+                    Setting::Conditions(conditions) => {
+                        self.change_conditions(*conditions, self.stranded.clone())
+                    }
+                    Setting::Stranded(ports) => {
+                        self.change_conditions(self.conditions, ports.clone())
+                    }
                     Setting::Routes(routes) => {
                         if let Err(error) = self.set_routes(routes) {
                             eprintln!("{error:#}");
@@ -177,12 +186,15 @@ impl Relay {
         }
     }
 
-    fn change_conditions(&mut self, conditions: [Conditions; 2]) {
-        self.packets.set_conditions(conditions);
+    fn change_conditions(&mut self, conditions: [Conditions; 2], stranded: Vec<u16>) {
+        self.packets.set_conditions(conditions, &stranded);
         let before = std::mem::replace(&mut self.conditions, conditions);
+        let were_stranded = std::mem::replace(&mut self.stranded, stranded);
         let now = Instant::now();
         let mut healed = Vec::new();
         for (id, connection) in &mut self.connections {
+            let before = connection.conditions(before, &were_stranded);
+            let conditions = connection.conditions(conditions, &self.stranded);
             for (index, side) in connection.sides.iter_mut().enumerate() {
                 if before[side.end].cut && !conditions[side.end].cut {
                     // What the cut swallowed has to be sent again, and cross the link.
@@ -197,7 +209,7 @@ impl Relay {
     fn accept(&mut self, port: usize) {
         while let Some((listener, route)) = self.listeners.get(&port) {
             match listener.accept() {
-                Ok((socket, _)) => self.open(socket, *route),
+                Ok((socket, from)) => self.open(socket, from.ip(), *route),
                 Err(error) => {
                     self.must_accept |= error.kind() != ErrorKind::WouldBlock;
                     return;
@@ -206,7 +218,7 @@ impl Relay {
         }
     }
 
-    fn open(&mut self, socket: TcpStream, route: Route) {
+    fn open(&mut self, socket: TcpStream, from: IpAddr, route: Route) {
         let (id, now) = (self.next_id, Instant::now());
         self.next_id += 1;
         let Ok(socket) = watch(&self.poll, socket, 2 * id + DIALER) else { return };
@@ -218,7 +230,8 @@ impl Relay {
         // A real dialer could send nothing until its SYN had been answered.
         dialer.sent.hold_later_segments(now + 2 * out.delay + back.delay);
         self.held_bytes += dialer.sent.held_bytes();
-        self.connections.insert(id, Connection { sides, target: route.target });
+        let dialer_port = if let IpAddr::V4(ip) = from { ip.to_bits() as u16 } else { 0 };
+        self.connections.insert(id, Connection { sides, target: route.target, dialer_port });
         self.serve(2 * id + DIALER);
     }
 
@@ -226,10 +239,11 @@ impl Relay {
     fn serve(&mut self, token: usize) {
         let Some(connection) = self.connections.get_mut(&(token / 2)) else { return };
         let held_before = connection.held_bytes();
+        let conditions = connection.conditions(self.conditions, &self.stranded);
         let window = if self.held_bytes < TOTAL_BYTES { WINDOW_BYTES } else { WINDOW_BYTES_SCARCE };
         let mut turn = Turn {
             now: Instant::now(),
-            conditions: &self.conditions,
+            conditions: &conditions,
             random: &mut self.random,
             poll: &self.poll,
         };
@@ -242,14 +256,14 @@ impl Relay {
             let blocked = connection.is_blocked(index);
             let side = &mut connection.sides[index];
             if let Some((due, _)) = side.sent.first()
-                && !(side.sent.scheduled || blocked || self.conditions[side.end].cut)
+                && !(side.sent.scheduled || blocked || conditions[side.end].cut)
             {
                 self.timers.push(Reverse((*due, token - from + index)));
                 side.sent.scheduled = true;
             }
         }
         self.held_bytes -= held_before;
-        if connection.is_over(&self.conditions) {
+        if connection.is_over(&conditions) {
             self.connections.remove(&(token / 2));
         } else {
             self.held_bytes += connection.held_bytes();

@@ -13,7 +13,7 @@ use super::{State, StepKind};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Eviction {
-    /// The victims go in turn, for as long as the state is larger than this.
+    /// The victims go in turn, for as long as the state is larger than this, or their database than [its own](super::DatabaseLimit::mark).
     #[prost(uint64, tag = "1")]
     pub mark: u64,
     /// The stamp of the state in which they were chosen. One that has been written since is spared.
@@ -50,11 +50,11 @@ impl State {
     pub(super) fn evict(&mut self, eviction: Eviction, context: &mut Context) {
         let stamp = self.tables.stamp;
         for key in &eviction.victims {
-            if self.used_bytes() as u64 <= eviction.mark {
-                break;
+            let (database, plain) = Database::of_qualified(key);
+            if self.used_bytes() as u64 <= eviction.mark && !self.is_above_own_mark(database) {
+                continue;
             }
             self.budget.charge(self.prices().lookup() + self.prices().change());
-            let (database, plain) = cluster::Database::of_qualified(key);
             if !self.tables.holds.has(database, plain)
                 && self.keyspace.evict(key, eviction.chosen, stamp, context)
             {

@@ -1,45 +1,55 @@
-//! The streams that the last envelope gave entries for clients in `XREAD BLOCK`. This is not replicated.
+//! What the last envelope's requests added to streams, for clients in `XREAD BLOCK`. This is not replicated.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use bytes::Bytes;
-use keyspace::{Glimpse, Keyspace, StreamId, position_of};
+use keyspace::{Changes, Glimpse, Keyspace};
 use timestamp::Time;
+use wire::holds::AttemptId;
 
-/// The ids after which clients wait for entries.
-pub trait Cursors: Send + Sync {
-    /// The lowest in this stream that is at least `from`. See [`keyspace::Resumption::cursors`].
-    fn lowest(&self, stream: u64, from: StreamId) -> Option<StreamId>;
-}
+/// A verdict may go to another shard or be in a checkpoint, so all that are withheld are dropped at this many.
+const WITHHELD_MAX: usize = 1 << 15;
 
+/// It takes none unless it has been told to begin.
 #[derive(Default)]
 pub struct Glimpses {
-    cursors: Option<Arc<dyn Cursors>>,
-    /// In each stream, the cursors below this id have their glimpse.
-    served: BTreeMap<u64, StreamId>,
-    taken: Vec<Glimpse>,
+    taken: Option<Vec<Glimpse>>,
+    /// Those of the jobs whose pushes are in doubt.
+    withheld: BTreeMap<AttemptId, Vec<Glimpse>>,
 }
 
 impl Glimpses {
-    /// Has the next envelope take a glimpse after the first request that gives each of these cursors an entry.
-    pub fn begin(&mut self, cursors: Arc<dyn Cursors>) {
-        *self = Glimpses { cursors: Some(cursors), ..Glimpses::default() };
+    /// Has the next envelope take a glimpse after each request that gives a stream entries.
+    pub fn begin(&mut self) {
+        self.taken = Some(Vec::new());
     }
 
     /// Returns them in the order in which they were taken.
     pub fn end(&mut self) -> Vec<Glimpse> {
-        std::mem::take(self).taken
+        self.taken.take().unwrap_or_default()
     }
 
-    pub(super) fn note_growth(&mut self, key: &Bytes, keyspace: &Keyspace, time: Time) {
-        let stream = position_of(key);
-        let from = self.served.get(&stream).copied().unwrap_or(StreamId::MIN);
-        if let Some(after) = self.cursors.as_ref().and_then(|it| it.lowest(stream, from))
-            && let Some(glimpse) = keyspace.glimpse(key, after, time)
-        {
-            self.served.insert(stream, glimpse.newest);
-            self.taken.push(glimpse);
+    pub(super) fn count(&self) -> usize {
+        self.taken.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Keeps all but the first `count` back until this request has its verdict.
+    pub(super) fn withhold(&mut self, count: usize, id: AttemptId) {
+        if self.withheld.len() >= WITHHELD_MAX {
+            self.withheld.clear();
+        }
+        self.withheld.extend(self.taken.as_mut().map(|it| (id, it.split_off(count))));
+    }
+
+    pub(super) fn end_withholding(&mut self, id: AttemptId, has_committed: bool) {
+        let withheld = self.withheld.remove(&id).filter(|_| has_committed);
+        self.taken.iter_mut().zip(withheld).for_each(|(taken, withheld)| taken.extend(withheld));
+    }
+
+    /// A request has just made these changes.
+    pub(super) fn follow(&mut self, changes: &Changes, keyspace: &Keyspace, time: Time) {
+        let Some(taken) = &mut self.taken else { return };
+        for (key, after) in changes.grown_streams() {
+            taken.extend(keyspace.glimpse(key, after, time));
         }
     }
 }

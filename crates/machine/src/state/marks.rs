@@ -28,7 +28,7 @@ const REPEATED: u64 = 2;
 /// One word of a node releases no more marks than this, so that it takes little time.
 const RELEASED_TOGETHER: usize = 8192;
 
-/// A mark that is pushed out goes to no node while the shard has as many marks as would fill so many pools.
+/// Below level 4, a mark that is pushed out goes to no node while the shard has as many marks as would fill so many pools.
 const POOLS_WORTH_MAX: usize = 8;
 
 fn pool_of_node(name: &[u8]) -> u64 {
@@ -124,13 +124,13 @@ impl Marks {
     }
 
     /// Forgets each bounded pool's earliest removals beyond this many. Two at a time outrun those that are inserted.
-    pub fn forget_beyond(&mut self, count: usize) {
+    pub fn forget_beyond(&mut self, count: usize, level: Level) {
         for pool in [[RELEASED, PUT_BACK, REPEATED]; 2].as_flattened() {
             let full = self.pools.get(pool).filter(|it| it.len() > count);
             if let Some(&earliest) = full.and_then(OrdSet::get_min)
                 && let Some(mark) = self.remove(earliest)
                 && let Some(node) = self.unread.node_at(earliest.time)
-                && self.all.len() < POOLS_WORTH_MAX * count
+                && (level.reaches(Level::FOURTH) || self.all.len() < POOLS_WORTH_MAX * count)
             {
                 self.insert(Mark { pool: node, ..mark });
             }
@@ -138,13 +138,23 @@ impl Marks {
     }
 
     /// From level 3, as is [`Marks::note_word`].
-    pub fn note_pop(&mut self, node: &[u8], time: Time) {
-        self.unread.note(pool_of_node(node), time);
+    pub fn note_pop(&mut self, node: &[u8], time: Time, level: Level) {
+        self.unread.note(pool_of_node(node), time, level);
     }
 
-    pub fn note_word(&mut self, node: &[u8], word: &Recallable, owned: &SlotSet) {
+    /// From level 4. A put-back has the time of the removal, and the node's copy has that of the repeat.
+    pub fn note_repeat(&mut self, node: &[u8], removed_at: Time, time: Time) {
+        self.unread.note_repeat(pool_of_node(node), removed_at, time);
+    }
+
+    /// From level 4. Takes over the [`Marks::save_unread`] of a giver or a backup.
+    pub fn add_unread(&mut self, spans: Vec<PopSpan>) {
+        spans.into_iter().for_each(|it| self.unread.insert(it, Level::FOURTH));
+    }
+
+    pub fn note_word(&mut self, node: &[u8], word: &Recallable, owned: &SlotSet, level: Level) {
         if owned.is_subset(&word.slots) {
-            self.unread.narrow(pool_of_node(node), word);
+            self.unread.narrow(pool_of_node(node), word, level);
         }
     }
 

@@ -67,7 +67,8 @@ impl State {
         {
             return;
         }
-        let Some(mut room) = self.budget.room_until_full(self.used_bytes()) else { return };
+        let room = self.budget.room_until_full(self.used_bytes());
+        let Some(mut room) = room.min(self.free_bytes_of(first.database)) else { return };
         let (prices, limits, stamp) = (level.prices(), level.limits(), self.tables.stamp);
         let qualified = first.database.qualify(first.key);
         out.key_ends_at = self.end_for_receipts(self.keyspace.end_of(first.database, first.key));
@@ -98,6 +99,7 @@ impl State {
                     }
                     _ => return,
                 };
+                out.bill(wire::billing::work_of_op(work, encoded.len()));
                 out.push_reply(mark);
                 budget.charge_op(work, encoded.len(), None);
                 let reply = || StepKind::Ran(out.replies[mark.replies..].to_vec().into());

@@ -13,6 +13,7 @@ use timestamp::Time;
 use wire::Op;
 
 use super::State;
+use super::queue_search::QueueSearch;
 
 /// So many queues are followed, and as many more until the next survey.
 const FOLLOWED: usize = 16;
@@ -43,6 +44,14 @@ pub struct Queues {
     ops: u32,
     next_sample: u32,
     surveyed: Time,
+    /// With the time since which the shard has owned the slots that it covers.
+    search: Option<(Time, QueueSearch)>,
+}
+
+impl Queues {
+    pub fn search_again(&mut self) {
+        self.search = None;
+    }
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +100,17 @@ impl State {
         all
     }
 
+    /// Takes a step in the search for queues among the keys that came with a checkpoint or a move. Call it in every turn.
+    pub fn search_for_queues(&mut self) {
+        let (Queues { followed, search, .. }, since) =
+            (&mut self.queues, self.tables.moves.owned_since);
+        search.take_if(|it| it.0 != since);
+        let (_, search) = search.get_or_insert_with(|| (since, QueueSearch::new(&self.keyspace)));
+        for name in search.step(&self.keyspace, FOLLOWED) {
+            followed.entry(name).or_default();
+        }
+    }
+
     #[inline]
     pub(super) fn sample_queues(&mut self, database: Database, op: &Op) {
         self.queues.ops += 1;
@@ -108,20 +128,25 @@ impl State {
         for args in op.commands().iter().take(PARTS_MAX) {
             let Some(command) = keyspace::lookup(&args[0]) else { continue };
             let keys = command.keys(args);
-            let is_queue = |key: &&&Bytes| match command.group {
+            // A take's keys are its lists, then their streams, and then any list of dead jobs.
+            let is_take = matches!(command.key_spec, KeySpec::Leases { .. });
+            let pairs = if is_take { keys.len() / 2 } else { 0 };
+            let is_queue = |&(index, key): &(usize, &&Bytes)| match command.group {
+                _ if is_take => index < pairs,
                 Group::Scripting => matches!(
                     keyspace.kind_of(&database.qualify(key), tables.stamp),
                     Some(Kind::List | Kind::Stream)
                 ),
-                group => matches!(group, Group::List | Group::Stream) && **key == keys[0],
+                group => matches!(group, Group::List | Group::Stream) && *key == keys[0],
             };
-            for key in keys.iter().take(PARTS_MAX).filter(is_queue) {
+            for (index, key) in keys.iter().enumerate().take(PARTS_MAX).filter(is_queue) {
                 let name = (database, copy(key));
                 if followed.len() < 2 * FOLLOWED || followed.contains_key(&name) {
                     let queue = followed.entry(name).or_default();
                     queue.heat += 1 + u64::from(*ops / FIRST_SAMPLES);
-                    if matches!(command.key_spec, KeySpec::Leases) {
-                        queue.lease_keys = keys[1..].iter().map(copy).collect();
+                    if is_take {
+                        let others = [&keys[pairs + index]].into_iter().chain(keys.get(2 * pairs));
+                        queue.lease_keys = others.map(copy).collect();
                     }
                 }
             }
@@ -134,7 +159,8 @@ impl State {
         if elapsed.as_secs() == 0 {
             return;
         }
-        let mut all = Vec::from_iter(std::mem::take(&mut self.queues).followed);
+        let Queues { followed, search, .. } = std::mem::take(&mut self.queues);
+        let mut all = Vec::from_iter(followed);
         let weight = |(name, queue): &(_, Followed)| {
             let each = self.status_of((name, queue), stamp).into_iter();
             each.map(|it| it.weight() + queue.heat).max()
@@ -152,7 +178,7 @@ impl State {
             queue.note_length(self.keyspace.list_length(*database, key, stamp), stamp);
             queue.heat /= 2;
         }
-        self.queues = Queues { followed, surveyed: time, ..Queues::default() };
+        self.queues = Queues { followed, search, surveyed: time, ..Queues::default() };
     }
 
     /// There is none for a stream that has no group but its leases.

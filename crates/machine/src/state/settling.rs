@@ -6,13 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{Database, slot_of_qualified};
 use keyspace::history::removal_hash;
-use keyspace::{Context, LastEnd, Origin};
+use keyspace::{Context, End, LastEnd, Origin};
 use level::Level;
 use resp::Reply;
 use timestamp::Time;
 use wire::{Doubt, Recallable, Recalled, Unsent};
 
 use super::ledger::{self, Unclaimed};
+use super::moves::Departure;
+use super::returned_items::Ahead;
 use super::{Mark, State, StepKind, qualified};
 
 /// What to do with an entry's item.
@@ -23,13 +25,16 @@ pub enum Settling {
     Requeue {
         left: Option<bool>,
     },
+    /// To the end of the list from which it was popped, but behind so many items.
+    Return {
+        depth: usize,
+    },
 }
 
 impl State {
     /// Returns false if some of the items belong in another shard.
     ///
-    /// A restore may have undone a pop, but a shard cannot tell that from a restart, so its item is in doubt all the same.
-    /// So is one whose mark may have been forgotten: a needless entry costs a look at its job, and a missing one the job.
+    /// An item whose mark may have been forgotten is listed: a needless entry costs a look at its job, and a missing one the job.
     pub(super) fn list_recalled(&mut self, session: u64, items: &[Recalled]) -> bool {
         let (mut has_all, mut listed) = (true, BTreeSet::new());
         let (prices, tables) = (self.prices(), &mut self.tables);
@@ -37,8 +42,11 @@ impl State {
         for Recalled { name, popped_at, receipt } in items {
             self.budget.charge(ledger::entry_cost(receipt, prices));
             let entry = Unclaimed::new(*name, receipt, *popped_at, &session.node);
-            if !tables.moves.owned().contains(slot_of_qualified(&entry.key)) {
+            let slot = slot_of_qualified(&entry.key);
+            if !tables.moves.owned().contains(slot) {
                 has_all = false;
+            } else if tables.undone_pops.has(slot, entry.removal_time()) {
+                continue;
             } else if tables.ledger.knows(&entry) {
                 listed.extend(tables.ledger.id_of(&entry));
             } else {
@@ -79,17 +87,20 @@ impl State {
     /// A receipt is closed by the time that its items are recalled, unless a giver has it. So while no giver is
     /// draining, only a recall can follow a mark, and that never makes an entry which returns by itself.
     pub(super) fn mark(&mut self, mark: Mark) {
-        let mark = mark.at(self.level());
+        let (mark, level) = (mark.at(self.level()), self.level());
         let (count, tables) = (self.limits().settled_removals(), &mut self.tables);
         tables.ledger.marks.insert(mark);
-        if !tables.moves.awaits_late_entries() {
-            tables.ledger.marks.forget_beyond(count);
+        // Only *take* tells which of the marks that a giver has sent are still needed.
+        let awaits_take = level.reaches(Level::FOURTH) && tables.moves.is_staging_any();
+        if !tables.moves.awaits_late_entries() && !awaits_take {
+            tables.ledger.marks.forget_beyond(count, level);
         }
     }
 
     pub(super) fn release_marks(&mut self, node: &[u8], word: &Recallable) {
-        if self.level().reaches(Level::THIRD) {
-            self.tables.ledger.marks.note_word(node, word, self.tables.moves.owned());
+        let level = self.level();
+        if level.reaches(Level::THIRD) {
+            self.tables.ledger.marks.note_word(node, word, self.tables.moves.owned(), level);
         }
         for mark in self.tables.ledger.marks.released_by(node, word, self.tables.moves.owned()) {
             self.budget.charge(self.prices().ledger_entry());
@@ -115,14 +126,24 @@ impl State {
     /// their old order. One that cannot go back, as when the key has another type by now, is left to the operator.
     pub(super) fn return_items(&mut self, key: &Bytes, context: &mut Context) -> Reply {
         let (listed, limits) = (qualified(context.database, key), self.limits());
-        let (mut items, mut bytes) = (Vec::new(), 0);
+        let (mut items, mut depths, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut ahead = [Ahead::default(), Ahead::default()];
         while bytes < limits.returned_bytes()
             && let Some(entry) = self.tables.ledger.last_returning(&listed).cloned()
         {
             bytes += entry.bytes();
             let life = self.life_of_remade_key(&entry);
-            match self.return_item(key, entry.id, life, context) {
-                Reply::Integer(1) => items.push((entry.item, life)),
+            let end = Origin::from_code(entry.origin).list_end();
+            let end = end.filter(|_| self.level().reaches(Level::FOURTH));
+            let depth = end.map_or(0, |end| self.depth_for(&entry, end, &mut ahead[end as usize]));
+            match self.return_item(key, entry.id, (life, depth), context) {
+                Reply::Integer(1) => {
+                    if end.is_some() {
+                        self.tables.returned_items.note(&entry, self.tables.stamp, limits);
+                    }
+                    items.push((entry.item, life));
+                    depths.push(depth);
+                }
                 Reply::Integer(_) => {}
                 _ if context.meter.is_put_off() => break,
                 _ => self.tables.ledger.restore(Unclaimed { returns: false, ..entry }),
@@ -133,8 +154,20 @@ impl State {
         }
         let count = items.len() as i64;
         self.tables.ledger.returned += count as u64;
-        self.trail.record(self.tables.stamp, &[], || StepKind::Returned(key.clone(), items));
+        let depths = self.level().reaches(Level::FOURTH).then_some(depths);
+        self.trail
+            .record(self.tables.stamp, &[], || StepKind::Returned(key.clone(), items, depths));
         Reply::Integer(count)
+    }
+
+    /// The look is charged to the envelope and not to the op, which must not fail for it.
+    fn depth_for(&mut self, entry: &Unclaimed, end: End, ahead: &mut Ahead) -> usize {
+        let (prices, meter) = (self.prices(), keyspace::Meter::at(self.level()));
+        let key = Database::of_qualified(&entry.key);
+        let items = self.keyspace.list_items(key, end, self.tables.stamp, &meter);
+        let items =
+            items.inspect(|it| self.budget.charge(prices.lookup() + prices.compare(it.len())));
+        self.tables.returned_items.depth_for(entry, ahead, items)
     }
 
     /// Forgets old tombstones, but not the ends of the keys to which an item may yet return.
@@ -145,8 +178,25 @@ impl State {
             let receipts = tables.sessions.values().flat_map(|it| it.receipts.iter());
             let unconfirmed = receipts.flat_map(|it| it.iter()).map(|it| it.key);
             let listed = tables.ledger.keys_from(Bytes::new()).map(|(key, _)| key.clone());
-            unconfirmed.take(looked_at).chain(listed.take(looked_at)).collect()
+            let at_givers = tables.moves.keys_popped_at_givers().cloned();
+            unconfirmed.take(looked_at).chain(listed.take(looked_at)).chain(at_givers).collect()
         });
+    }
+
+    /// The keys of which a taker may yet get late entries. They take no more room than one parcel.
+    pub(crate) fn keys_of_late_entries(&self, departure: &Departure) -> Vec<Bytes> {
+        let receipts = self.tables.sessions.values().flat_map(|it| it.receipts.iter());
+        let open = receipts.flat_map(|it| it.iter()).map(|it| it.key);
+        let late = self.tables.ledger.iter().filter(|it| it.id > departure.last_ledger_id);
+        let keys = open.chain(late.map(|it| it.key.clone()));
+        let keys =
+            BTreeSet::from_iter(keys.filter(|it| departure.slots.contains(slot_of_qualified(it))));
+        let mut bytes = 0;
+        let fits = |key: &Bytes| {
+            bytes += key.len();
+            bytes <= crate::export::PARCEL_BYTES
+        };
+        keys.into_iter().take_while(fits).collect()
     }
 
     /// A key that the item makes anew ends when the old one would have.
@@ -167,13 +217,13 @@ impl State {
         &mut self,
         key: &Bytes,
         id: u64,
-        life: Option<Duration>,
+        (life, depth): (Option<Duration>, usize),
         context: &mut Context,
     ) -> Reply {
         if life == Some(Duration::ZERO) {
             return keyspace::errors::NO_SUCH_KEY;
         }
-        let reply = self.settle_entry(key, id, Settling::Requeue { left: None }, context);
+        let reply = self.settle_entry(key, id, Settling::Return { depth }, context);
         if let Some(life) = life.filter(|_| reply == Reply::Integer(1)) {
             let millis = life.as_millis().to_string();
             self.run_command(&["pexpire".into(), key.clone(), millis.into()], context);
@@ -203,14 +253,24 @@ impl State {
         context.meter.charge_request(2 * self.prices().ledger_entry() + key.len());
         // The item may have been listed between the last look of whoever put it back, and their write.
         let is_back = self.tables.ledger.marks.take_put_back(&entry);
-        if let Settling::Requeue { left } = settling
+        let place = match settling {
+            Settling::Drop => None,
+            Settling::Requeue { left } => Some((left, 0)),
+            Settling::Return { depth } => Some((None, depth)),
+        };
+        if let Some((left, depth)) = place
             && !is_back
         {
             context.meter.resize(entry.bytes(), 0);
             let origin = Origin::from_code(entry.origin);
             let left = left.unwrap_or(origin != Origin::ListTail);
-            let reply =
-                self.run_command(&origin.put_back(key.clone(), entry.item.clone(), left), context);
+            let mut args = origin.put_back(key.clone(), entry.item.clone(), left);
+            let reply = if depth == 0 {
+                self.run_command(&args, context)
+            } else {
+                args.insert(2, depth.to_string().into());
+                self.execute_unless_held(keyspace::push_behind(left), &args, context)
+            };
             if reply.is_error() {
                 return reply;
             }

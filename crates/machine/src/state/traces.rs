@@ -54,7 +54,7 @@ impl Traces {
         self.records.forget_expired(age, level.limits().swept());
     }
 
-    /// The shard has gained slots, whose traces have stayed behind.
+    /// The shard has gained slots, whose items' traces have stayed behind.
     pub fn note_gap(&mut self, age: Time) {
         self.complete_after = self.complete_after.max(age);
     }
@@ -69,8 +69,8 @@ impl Traces {
 
     /// A record that had this expiry is being freed at this age.
     pub fn keep(&mut self, Identity { id, digest, slots }: Identity, expiry: Time, age: Time) {
-        let has_room_for_id = self.is_in_outage(age) && self.records.bytes() < self.most_bytes / 2;
-        if digest != ShortDigest::default() && !has_room_for_id {
+        let keeps_ids = self.is_in_outage(age) && self.has_room_for_id();
+        if digest != ShortDigest::default() && !keeps_ids {
             return;
         }
         let trace = OnceRecord { digest, slots, reply: Default::default(), custody: None };
@@ -80,6 +80,23 @@ impl Traces {
         {
             self.records.forget_expired(oldest, 2);
             self.note_gap(oldest - LIFE);
+        }
+    }
+
+    fn has_room_for_id(&self) -> bool {
+        self.records.bytes() < self.most_bytes / 2
+    }
+
+    pub fn records(&self) -> &OnceTable {
+        &self.records
+    }
+
+    /// Takes the trace of an id whose slot is coming here. See [`OnceTable::import`].
+    pub fn import(&mut self, exported: &[u8], theirs: Time, age: Time, time: Time) -> Option<()> {
+        if self.has_room_for_id() {
+            self.records.import(exported, theirs, age, time)
+        } else {
+            Some(())
         }
     }
 

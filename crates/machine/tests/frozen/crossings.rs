@@ -66,7 +66,7 @@ pub fn crossings(log: &mut Recorder) {
     {
         let mut keys = Vec::from(all.map(|(key, _)| Fate { key: key.into(), value: None }));
         keys[0].value =
-            Some(Value { packed, shift: 7, keeps_life: true, version, settles_end: false });
+            Some(Value { packed, shift: 7, keeps_life: true, version, ..Value::default() });
         send(log, Step::Release(Verdict { id: attempt.id, anchor: 1, as_of: log.time, keys }));
     }
     log.run("incr {b}s");

@@ -45,7 +45,8 @@ pub fn write(folder: &Path, Recording { log, saved }: Recording) {
     let entry = |piece| Entry(String::new(), Frame(Some(piece)).encode_to_vec().into());
     pack(&folder.join("backup.zst"), transfer::pieces(&snapshot, &[]).map(entry).collect());
     pack_disk(&folder.join("checkpoint.zst"), |mut opened| {
-        let capture = Capture { snapshot, restated, log_position: opened.log.end() };
+        let capture =
+            Capture { snapshot, restated, log_position: opened.log.end(), shelving: None };
         opened.checkpointer.save(capture, drop).unwrap();
     });
 }

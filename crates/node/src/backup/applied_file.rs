@@ -1,19 +1,20 @@
 //! Which cluster file a restore goes by. The applied one is otherwise only in the data folders, so a cluster that had lost
 //! those would go back to its hosts' files, with their old users and shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use archive::Machines;
 use bucket::Access;
-use cluster::{Config, Edition, Holder, Holders, News, Node};
-use toml_edit::DocumentMut;
+use cluster::{Config, Edition, Holder, Holders, News, Node, StoreChoice};
 
 use super::note::today;
-use super::{Archive, Source, date_ranges};
-use crate::news::{OwnFile, inquire};
+use super::plan::{Plan, with_store_of};
+use super::{Archive, Source, date_ranges, setting};
+use crate::news::OwnFile;
 use crate::transfer::message::read;
 
 /// A file in a backup. In an archive it is a folder, with an object for each edition.
@@ -31,28 +32,41 @@ pub enum AppliedFile {
     Unneeded,
     /// The node has one of its own to go by.
     Unreadable(anyhow::Error),
-    /// Its cluster still runs elsewhere, so this is a copy, which must keep out of that one's archive.
-    InUse,
-    /// Its store has been changed in the node's own file, or taken out. The node takes all but its `[backup]`.
-    TakenWithOwnStore,
+    /// The node takes all but its `[backup]`. See [`StoreChoice`].
+    WithOtherStore,
 }
 
-/// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
-pub struct RestoredNews<'a> {
-    own: OwnFile,
-    name: &'a str,
-    news: News,
-    pub file: AppliedFile,
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Scope {
+    Whole,
+    /// The other shards run on, and their file stands.
+    Shards,
+    /// The operator states the store.
+    Plan,
 }
 
-impl<'a> RestoredNews<'a> {
-    /// The node gets the source's applied file, if that is a later revision of its own.
-    pub fn new(path: &Path, name: &'a str, source: &Source, is_whole: bool) -> Result<Self> {
-        let own = OwnFile::read(path)?;
-        let mut news = own.read_news(name)?;
+/// The latest of a host's file, the one that its node has saved, and the source's.
+pub(super) struct Choice {
+    pub news: News,
+    pub outcome: AppliedFile,
+    pub plan: Plan,
+    /// The settings in force by those news.
+    pub config: Config,
+    /// The source's cluster is known to have run on these same nodes.
+    pub is_same_fleet: bool,
+}
+
+impl Choice {
+    pub fn make(
+        own: &OwnFile,
+        name: Option<&str>,
+        mut news: News,
+        source: &Source,
+        scope: Scope,
+    ) -> Result<Choice> {
         let found = latest(source, &own.config.cluster)
             .with_context(|| format!("cannot read the cluster file `{NAME}` in {source}"));
-        let (found, mut file) = match found {
+        let (found, mut outcome) = match found {
             Ok(found) => (found, AppliedFile::Unneeded),
             Err(why) if news.file.is_some() => (None, AppliedFile::Unreadable(why)),
             Err(why) => bail!(
@@ -60,40 +74,158 @@ impl<'a> RestoredNews<'a> {
             ),
         };
         // This restore may go back to what an earlier one has left behind.
-        news.restoration.take_if(|_| is_whole);
+        news.restoration.take_if(|_| scope != Scope::Shards);
         news.file.iter_mut().for_each(|it| it.is_from_spare = false);
-        let (text, present) = own.in_force(Some(name), &news)?;
         let stamp = |it: &Edition| (it.revision, it.time);
-        let is_later = |it: &Edition| {
-            it.revision > present.revision
-                && last_applied(news.file.iter().chain([it]).map(stamp)) == Some(stamp(it))
+        // A restore that is repeated chooses its store anew.
+        let is_draft = |it: &Edition| {
+            found
+                .as_ref()
+                .is_some_and(|found| stamp(it) == stamp(found) && it.rank() < found.rank())
         };
-        if let Some(found) = found.filter(is_later)
-            && let later = own.adapt(None, &found.text)?
-            && continues(&later, &present)
+        news.file.take_if(|it| it.is_planned && is_draft(it));
+        let present = own.in_force(name, &news)?.1;
+        let is_later = |it: &&Edition| {
+            it.revision > present.revision
+                && last_applied(news.file.iter().chain([*it]).map(stamp)) == Some(stamp(it))
+        };
+        if let Some(found) = found.as_ref().filter(is_later)
+            && continues(&own.adapt(None, &found.text)?, &present)
+            && news.merge(&Edition { is_from_spare: false, ..found.clone() }.into())
         {
-            let found = Edition { is_from_spare: false, ..found };
-            let has_other_store = later.backup.to != present.backup.to;
-            let is_edited = has_other_store
-                && later.backup.to.is_some()
-                && found.store_since.is_some_and(|it| it <= present.revision);
-            let edited = is_edited.then(|| with_store_of(text, &present, &found)).transpose()?;
-            // If this node's own peers have an applied file, they are the ones that write.
-            let may_be_copy = has_other_store && {
-                let theirs = inquire(path, name)?.1.file_rank();
-                theirs < Some(found.rank()) || theirs == edited.as_ref().map(Edition::rank)
-            };
-            if may_be_copy && is_being_archived(&later).unwrap_or(false) {
-                file = AppliedFile::InUse;
-            } else if let Some(edited) = edited.filter(|_| may_be_copy) {
-                if news.merge(&edited.into()) {
-                    file = AppliedFile::TakenWithOwnStore;
-                }
-            } else if news.merge(&found.into()) {
-                file = AppliedFile::Taken;
-            }
+            outcome = AppliedFile::Taken;
         }
-        Ok(RestoredNews { own, name, news, file })
+
+        let mut former_stores = BTreeSet::new();
+        for edition in found.iter().chain(&news.file) {
+            former_stores.extend(&edition.stores);
+            former_stores.extend(Config::parse(&edition.text).map(|it| it.backup.store_id()));
+        }
+        let hosts = &own.config.backup;
+        if setting::has_used(source, &own.config.cluster, &hosts.address())
+            && !found.as_ref().is_some_and(|it| has_address(it, &hosts.address()))
+        {
+            former_stores.insert(hosts.store_id());
+        }
+        let former_stores = Vec::from_iter(former_stores);
+
+        let may_change_store = match scope {
+            Scope::Whole => true,
+            Scope::Shards => matches!(outcome, AppliedFile::Taken),
+            Scope::Plan => false,
+        };
+        let latest = own.in_force(name, &news)?.1;
+        if let Some(file) = news.file.as_mut().filter(|_| may_change_store)
+            && let Some(other) = other_store(own, file, &latest, &present, scope)?
+        {
+            (file.text, file.is_planned) = (with_store_of(other, &file.text)?, true);
+            file.stores.clone_from(&former_stores);
+            outcome = AppliedFile::WithOtherStore;
+        }
+
+        let (mut plan, mut is_same_fleet) = (Plan { former_stores, ..Plan::default() }, true);
+        if scope != Scope::Shards {
+            let mut original = setting::machines(source, &latest.cluster)?;
+            let applied = found.iter().filter_map(|it| Config::parse(&it.text).ok());
+            applied
+                .filter(|it| it.cluster == latest.cluster)
+                .for_each(|it| original.add(Machines::of(&it)));
+            is_same_fleet = original.shares_a_node_with(&Machines::of(&latest));
+            if original.are_foreign_to(&Machines::of(&latest)) {
+                plan.strangers = original;
+            }
+            plan.keep_strangers_out(own, name, &mut news)?;
+        }
+        let (text, config) = own.in_force(name, &news)?;
+        plan.file = Edition { revision: config.revision, text: text.into(), ..Edition::default() };
+        Ok(Choice { plan, config, is_same_fleet, news, outcome })
+    }
+}
+
+/// If so, the edition also tells the store's endpoint, in which the host's store may differ.
+fn has_address(edition: &Edition, address: &str) -> bool {
+    Config::parse(&edition.text).is_ok_and(|it| it.backup.address() == address)
+}
+
+/// The text of the file whose `[backup]` takes the place of that in the `latest` settings, which are those of `edition`.
+/// Until now the node has had the `present` ones.
+fn other_store<'a>(
+    own: &'a OwnFile,
+    edition: &Edition,
+    latest: &Config,
+    present: &Config,
+    scope: Scope,
+) -> Result<Option<&'a str>> {
+    let store = latest.backup.store_id();
+    match edition.choose_store(store, &own.config, present.backup.store_id() == store) {
+        StoreChoice::Applied => Ok(None),
+        StoreChoice::Hosts => Ok(Some(&own.text)),
+        // If the cluster still runs elsewhere, this is a copy.
+        StoreChoice::Moved => {
+            Ok((scope == Scope::Whole && is_being_archived(latest) == Some(true)).then_some(""))
+        }
+        StoreChoice::Unclear if scope == Scope::Shards => Ok(None),
+        StoreChoice::Unclear => bail!(
+            "the cluster last archived to {}, but {} names {}, which may be a new store or a former \
+             one. Say which is meant with `waybill plan-restore --archive keep` or `--archive file`, \
+             and restore from that plan",
+            latest.backup.address(),
+            own.path.display(),
+            own.config.backup.address()
+        ),
+    }
+}
+
+/// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
+pub struct RestoredNews<'a> {
+    own: OwnFile,
+    name: &'a str,
+    news: News,
+    outcome: AppliedFile,
+    plan: Plan,
+}
+
+impl<'a> RestoredNews<'a> {
+    /// The node makes a plan of its own.
+    pub fn new(path: &Path, name: &'a str, source: &Source, is_whole: bool) -> Result<Self> {
+        let (own, scope) =
+            (OwnFile::read(path)?, if is_whole { Scope::Whole } else { Scope::Shards });
+        let Choice { news, outcome, plan, .. } =
+            Choice::make(&own, Some(name), own.read_news(name)?, source, scope)?;
+        Ok(RestoredNews { own, name, news, outcome, plan })
+    }
+
+    /// Fails if the node knows of a later file or holder than the plan, since it would bring that back at its start.
+    pub fn of_plan(path: &Path, name: &'a str, plan: Plan) -> Result<Self> {
+        let own = OwnFile::read(path)?;
+        let (mut news, planned) = (own.read_news(name)?, plan.config()?);
+        plan.keep_strangers_out(&own, Some(name), &mut news)?;
+        let present = own.in_force(Some(name), &news)?.1;
+        let advice = format!(
+            "Make the plan on this host, with --name {name}, and restore every node from that"
+        );
+        if let Err(why) = planned.check_follows(&present) {
+            bail!("{name} cannot take up the plan's cluster file: {why}. {advice}");
+        }
+        for seat in present.node_ids().filter(|&it| !planned.nodes[it].is_removed()) {
+            ensure!(
+                present.nodes[seat].generation <= planned.nodes[seat].generation,
+                "the plan does not know that {} has taken the seat of {}. {advice}",
+                present.holder_name(seat),
+                present.nodes[seat].name
+            );
+        }
+        (news.file, news.restoration) = (Some(plan.file.clone()), None);
+        news.holders.merge(&plan.holders);
+        Ok(RestoredNews { own, name, news, outcome: AppliedFile::Unneeded, plan })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn outcome(&self) -> &AppliedFile {
+        &self.outcome
     }
 
     /// The settings to restore by, with these holders too. A `former` appointment of this machine is kept only if the
@@ -110,28 +242,13 @@ impl<'a> RestoredNews<'a> {
         Ok(config)
     }
 
-    pub fn save(self) -> Result<()> {
+    pub fn save(&self) -> Result<()> {
         self.own.save_news(self.name, &self.news)
     }
 }
 
-/// The `found` edition with the `[backup]` of the `present` file, which has this `text`.
-fn with_store_of(text: &str, present: &Config, found: &Edition) -> Result<Edition> {
-    let mut file: DocumentMut = found.text.parse()?;
-    file.remove("backup");
-    if let Some(table) = text.parse::<DocumentMut>()?.remove("backup") {
-        file.insert("backup", table);
-    }
-    Ok(Edition {
-        text: file.to_string(),
-        store_since: Some(present.revision),
-        has_hosts_store: true,
-        ..*found
-    })
-}
-
 /// Watches the archive until its next segment is overdue.
-fn is_being_archived(config: &Config) -> Option<bool> {
+pub(super) fn is_being_archived(config: &Config) -> Option<bool> {
     let access = Access::of(&config.backup)?;
     let end = || {
         let archive = Archive::open(&access).ok()?;
@@ -194,18 +311,6 @@ fn last_applied(mut all: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn one_hosts_missing_store_yields_to_the_file_as_it_was_applied() {
-        let own = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = 'a'\nshards = [0]\n\
-                   client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\nhttp = '127.0.0.1:3'\n";
-        for share in 0..20 {
-            let text = format!("{own}[backup]\nto = 'file:///share{share}'\n");
-            let applied = Edition { revision: 2, time: 9, text, ..Edition::default() };
-            let edited = with_store_of(own, &Config::parse(own).unwrap(), &applied).unwrap();
-            assert!(!edited.text.contains("backup") && edited.rank() < applied.rank());
-        }
-    }
 
     #[test]
     fn a_provisional_edition_is_the_last_only_if_it_follows_the_latest_in_time() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use archive::{Catalog, Point, Span};
+use archive::{Catalog, PastRestore, Point, Span};
 use bucket::Access;
 use cluster::{ShardId, StoreUrl};
 use order::Time;
@@ -28,6 +28,8 @@ pub(super) struct Archived {
     pub alternatives: String,
     /// Its cluster's folder, unless the cluster file or the address has named that.
     pub other_cluster: Option<String>,
+    /// The last of [`Archive::restores`] that this point follows.
+    pub earlier_restore: Option<String>,
     store: Objects,
 }
 
@@ -58,6 +60,21 @@ impl Archive {
         found.pop().with_context(|| format!("there is no archive at {url}"))
     }
 
+    /// Describes each whole restore before this date, if the archive still has the cluster that it replaced.
+    pub fn restores(&self, catalog: &Catalog, before: Time) -> Result<Vec<String>> {
+        let all = PastRestore::list(&self.store, &catalog.folder).map_err(anyhow::Error::msg)?;
+        let ends = Vec::from_iter(date_ranges(catalog.spans()).into_iter().map(|[_, end]| end));
+        let describe = |it: PastRestore| {
+            let last = *ends.iter().rfind(|&&end| end <= it.date)?;
+            let [date, backup_date, last] = [it.date, it.backup_date, last].map(in_words);
+            Some(format!(
+                "The cluster was restored at {date} to its state of {backup_date}, and the later \
+                 dates follow from that. The last date before that restore is {last}."
+            ))
+        };
+        Ok(all.into_iter().filter(|it| it.date < before).filter_map(describe).collect())
+    }
+
     pub(super) fn at(self, date: Time, cluster: Option<&str>) -> Result<Archived> {
         let catalog = self.catalog(cluster)?;
         let alternatives = alternatives(catalog.spans(), date);
@@ -66,7 +83,8 @@ impl Archive {
         };
         let is_named = catalog.folder.is_empty() || catalog.folder.rsplit('/').next() == cluster;
         let other_cluster = (!is_named).then(|| catalog.folder.clone());
-        Ok(Archived { point, alternatives, other_cluster, store: self.store })
+        let earlier_restore = self.restores(catalog, date)?.pop();
+        Ok(Archived { point, alternatives, other_cluster, earlier_restore, store: self.store })
     }
 }
 

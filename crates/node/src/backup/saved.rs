@@ -117,6 +117,7 @@ impl Saved {
         }
         let known = Vec::from_iter(deciders.iter().map(|(shard, it)| (&sources[shard], &it.holds)));
         holds.complete(&mut snapshot.keyspace, &known);
+        snapshot.tables.complete_intents(&mut snapshot.keyspace, slots, &known);
         Ok(())
     }
 
@@ -124,6 +125,12 @@ impl Saved {
     pub fn other_cluster(&self) -> Option<&str> {
         let Shards::Archived(archived) = &self.shards else { return None };
         archived.other_cluster.as_deref()
+    }
+
+    /// Describes the restore that the cluster had been through by this date, if its archive reaches back beyond that.
+    pub fn earlier_restore(&self) -> Option<String> {
+        let Shards::Archived(archived) = &self.shards else { return None };
+        archived.earlier_restore.clone()
     }
 
     /// A cluster that has data takes another's archive only from an address that names it.

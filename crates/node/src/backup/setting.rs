@@ -1,27 +1,24 @@
 //! What backups and archives keep beside the data: the applied cluster file, who held each seat, and which store was in use.
 
-use std::io::{self, Write};
+use std::fs;
+use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use bucket::Access;
+use archive::Machines;
+use bucket::Bucket;
 use cluster::{Config, Holder, Holders, News, StoreUrl};
 use prost::Message;
-use tracing::debug;
 
-use super::{Saved, Source, applied_file};
-use crate::news::Desk;
+use super::objects::Objects;
+use super::{Source, applied_file};
 use crate::transfer::message::{read, write};
 
 /// A file in a backup.
 const NAME: &str = "setting";
 /// A folder in an archive, with an object for each machine that has been given a seat.
 const HOLDERS: &str = "holders";
-const INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Message)]
 struct Setting {
@@ -31,6 +28,9 @@ struct Setting {
     store: Option<String>,
     #[prost(message, required, tag = "3")]
     holders: Holders,
+    /// Release 0.2 leaves them out.
+    #[prost(message, required, tag = "4")]
+    machines: Machines,
 }
 
 impl Setting {
@@ -49,7 +49,12 @@ fn frame(message: &impl Message) -> Vec<u8> {
 /// Adds all this to the backup in `folder`.
 pub fn save_setting(config: &Config, news: &News, folder: &Path) -> Result<()> {
     let store = config.backup.to.as_ref().map(ToString::to_string);
-    let setting = Setting { cluster: config.cluster.clone(), store, holders: config.holders() };
+    let setting = Setting {
+        cluster: config.cluster.clone(),
+        store,
+        holders: config.holders(),
+        machines: Machines::of(config),
+    };
     save(folder, NAME, &setting)?;
     news.file.iter().try_for_each(|it| save(folder, applied_file::NAME, it))
 }
@@ -66,33 +71,8 @@ fn save(folder: &Path, name: &str, message: &impl Message) -> Result<()> {
     save().with_context(|| format!("cannot write {}", copy.display()))
 }
 
-/// From now on, each file that is applied goes to the archive, and so does this machine's appointment.
-pub(crate) fn keep_archived(desk: Arc<Desk>) -> io::Result<()> {
-    let run = move || {
-        let mut archived = None;
-        loop {
-            let news = desk.news();
-            let own = news.holders.iter().find(|it| it.node.name == desk.name());
-            if news.file.is_some() || own.is_some() {
-                let config = desk.config();
-                let wanted =
-                    Access::of(&config.backup).map(|it| (it, news.file_rank(), own.cloned()));
-                if let Some((access, ..)) = wanted.as_ref().filter(|_| wanted != archived) {
-                    match put(access, &config.cluster, &news, own) {
-                        Ok(()) => archived = wanted,
-                        // The replicas report a store that fails.
-                        Err(why) => debug!("cannot archive the cluster file: {why:#}"),
-                    }
-                }
-            }
-            thread::sleep(INTERVAL);
-        }
-    };
-    thread::Builder::new().name("archive-file".into()).spawn(run).map(drop)
-}
-
-fn put(access: &Access, cluster: &str, news: &News, own: Option<&Holder>) -> Result<()> {
-    let bucket = access.open_for(cluster, false)?;
+/// Puts the applied file and this machine's appointment in the archive.
+pub(super) fn put(bucket: &Bucket, cluster: &str, news: &News, own: Option<&Holder>) -> Result<()> {
     let file = news.file.iter().map(|it| (applied_file::object_name(it), frame(it)));
     let holder = own.map(|it| (format!("{HOLDERS}/{}", it.node.name), frame(it)));
     file.chain(holder)
@@ -116,20 +96,63 @@ pub fn former_seat(source: &Source, cluster: &str, name: &str) -> Option<Holder>
     }
 }
 
-/// Whether a `file://` store should have the restored cluster's folder already, so that its share is not mounted if it
-/// does not. Only where the source cannot tell does the store's own folder pass for a sign of the mount.
-pub(super) fn expects_archive(config: &Config, source: &Source, saved: &Saved) -> bool {
+/// Who held each seat that had changed hands, as far as the source knows.
+pub(super) fn holders(source: &Source, cluster: &str) -> Result<Holders> {
+    let bucket = match source {
+        Source::Folder(folder) => {
+            let setting = Setting::read(folder).filter(|it| it.cluster == cluster);
+            return Ok(setting.map(|it| it.holders).unwrap_or_default());
+        }
+        Source::Archive { access, .. } => access.open()?,
+    };
+    let mut all = Holders::default();
+    // The address may end with the cluster's name.
+    for (name, _) in [bucket.list(&format!("{cluster}/{HOLDERS}"))?, bucket.list(HOLDERS)?].concat()
+    {
+        all.insert(
+            &read(&mut &bucket.get(&name)?[..]).with_context(|| format!("cannot read {name}"))?,
+        );
+    }
+    Ok(all)
+}
+
+/// The machines of the source's cluster, if it has this name and has recorded them.
+pub(super) fn machines(source: &Source, cluster: &str) -> Result<Machines> {
+    let store = match source {
+        Source::Folder(folder) => {
+            let setting = Setting::read(folder).filter(|it| it.cluster == cluster);
+            return Ok(setting.map(|it| it.machines).unwrap_or_default());
+        }
+        Source::Archive { access, .. } => Objects(access.open()?.into()),
+    };
+    let mut all = Machines::read(&store, cluster).map_err(anyhow::Error::msg)?;
+    // The address may end with the cluster's name.
+    all.add(Machines::read(&store, "").map_err(anyhow::Error::msg)?);
+    Ok(all)
+}
+
+/// Whether the source's cluster archived to this address.
+pub(super) fn has_used(source: &Source, cluster: &str, address: &str) -> bool {
+    match source {
+        Source::Folder(folder) => {
+            Setting::read(folder).and_then(|it| it.store).is_some_and(|it| it == address)
+        }
+        Source::Archive { access, .. } => {
+            let own_folder = format!("{}/{cluster}", address.trim_end_matches('/'));
+            [address, &own_folder].contains(&&*access.url.to_string())
+        }
+    }
+}
+
+/// Whether the restored cluster is the first of its name in its `file://` store, and so needs a folder there. Otherwise
+/// a missing folder means that the share is not mounted.
+pub(super) fn is_new_to_store(config: &Config, source: &Source) -> bool {
     let Some(url @ StoreUrl::Folder(store)) = &config.backup.to else { return false };
     match source {
-        // If it is the same store, then it is mounted now, but may not be at the start.
-        Source::Archive { .. } => {
-            store.join(&config.cluster).exists()
-                || saved.other_cluster().is_none() && !store.exists()
-        }
+        Source::Archive { .. } => true,
         Source::Folder(folder) => match Setting::read(folder) {
-            Some(it) if it.cluster != config.cluster => false,
-            Some(Setting { store: Some(used), .. }) => used == url.to_string(),
-            _ => !store.exists(),
+            Some(it) => it.cluster != config.cluster || it.store != Some(url.to_string()),
+            None => store.exists(),
         },
     }
 }

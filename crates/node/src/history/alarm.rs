@@ -64,7 +64,7 @@ pub(crate) fn spawn_alarms(
 }
 
 fn follow_cluster_file(alarms: &mut Vec<Alarm>, Identity { config, me, .. }: &Identity) {
-    let is_keeper = config.shard_ids().take(1).any(|shard| config.hosts(shard).contains(me));
+    let is_keeper = config.shard_ids().take(1).any(|shard| config.full_hosts(shard).contains(me));
     let mut earlier = std::mem::take(alarms);
     for table in config.lost.iter().filter(|_| is_keeper) {
         let unchanged = earlier.iter().position(|it| it.table == *table);

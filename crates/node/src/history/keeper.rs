@@ -33,8 +33,10 @@ impl Keeper {
     pub fn spawn(host: &Host) -> io::Result<Keeper> {
         let ((wake_writer, wakes), (_stop_filler, stop)) = (mpsc::channel(), mpsc::channel());
         let (history, filler) = (host.history.clone(), host.clone());
-        host.spawn_background("history", move || write(&history, wakes))?;
-        host.spawn_background("gaps", move || fill_gaps(&filler, stop))?;
+        if !host.is_log_only() {
+            host.spawn_background("history", move || write(&history, wakes))?;
+            host.spawn_background("gaps", move || fill_gaps(&filler, stop))?;
+        }
         Ok(Keeper { history: host.history.clone(), wake_writer, _stop_filler })
     }
 

@@ -11,11 +11,13 @@
 mod alarm;
 mod keeper;
 mod legacies;
+mod lone_takes;
 mod searches;
 mod serve;
 
 pub(crate) use alarm::{Alarms, spawn_alarms};
 pub(crate) use keeper::Keeper;
 pub(crate) use legacies::Legacies;
+pub(crate) use lone_takes::{TakesAnswerer, TakesAsker, takes_channel};
 pub(crate) use searches::Searches;
 pub(crate) use serve::Searcher;

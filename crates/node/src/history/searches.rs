@@ -85,7 +85,7 @@ fn run(
 
 /// Asks all the shard's replicas at once, and fails unless most of them answer.
 fn ask_majority(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
-    let hosts = identity.config.hosts(shard);
+    let hosts = identity.config.full_hosts(shard);
     let ask = |node: NodeId| ask_replica(dial_transfer(identity, node, shard)?, query);
     let (answers, problems): (Vec<_>, Vec<_>) = thread::scope(|scope| {
         let threads = Vec::from_iter(hosts.iter().map(|&node| scope.spawn(move || ask(node))));
@@ -104,6 +104,11 @@ fn ask_majority(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Resu
 pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
     let config = &identity.config;
     ensure!(config.has_shard(shard), "the node's cluster file has no shard {shard}");
+    if let Some(Question::LoneTakes(asked)) = &query.question {
+        let node = config.hosts(shard).iter().copied().find(|it| it.0 == asked.node as usize);
+        let node = node.with_context(|| format!("that node is no host of shard {shard}"))?;
+        return ask_replica(dial_transfer(identity, node, shard)?, query);
+    }
     let mut problems = Vec::new();
     let best = Found::best_of(links(identity, shard).filter_map(|(node, link)| {
         let answer = link.map_err(Into::into).and_then(|link| ask_replica(link, query));

@@ -32,6 +32,9 @@ impl Searcher {
             host.history.search(query, Some(&current_view(host)?)).map_err(Error::msg)?;
         found.awaits_peers |= host.legacies.may_lack_any();
         host.alarms.tell(query, &mut found);
+        if let Some(Question::LoneTakes(asked)) = &query.question {
+            found.lone_takes = host.takes.ask(&asked.slots)?;
+        }
         Ok(found)
     }
 }

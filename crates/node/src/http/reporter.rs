@@ -88,6 +88,7 @@ impl Reporter {
             wants_slots: wants_slots.clone(),
             samples: sample_sender,
             info: info_receiver,
+            latest: samples.clone(),
         };
         let client_port = node.client.as_str().rsplit(':').next().unwrap_or_default().into();
         let past = Mutex::default();
@@ -130,7 +131,7 @@ impl Reporter {
                 report.process = measure_process(busyness.measure(self.clock.mono()));
                 self.past().process = report.process;
             }
-            if !report.replicas.is_empty() {
+            if report.has_sample() {
                 self.info.send_replace(info::sections(&report, &self.client_port));
                 self.past().keep(report);
             }
@@ -188,7 +189,7 @@ impl Reporter {
 
 impl Past {
     fn keep(&mut self, report: Report) {
-        for replica in &report.replicas {
+        for replica in report.voters() {
             for peer in &replica.peers {
                 let bases = self.packet_bases.entry((replica.shard, peer.lane)).or_default();
                 bases.truncate(PACKET_BASES - 1);
@@ -206,7 +207,7 @@ impl Past {
         if let Some(base) = self.bases.front().filter(|it| it.seconds < report.total.seconds) {
             report.recent = report.total.since(base);
         }
-        for replica in &mut report.replicas {
+        for replica in report.replicas.iter_mut().chain(&mut report.log_only) {
             let lag = replica.lag_ms.unwrap_or_default();
             let peak = self.peak_lags_ms.entry(replica.shard).or_default();
             *peak = if replica.is_behind() { peak.max(lag) } else { lag };

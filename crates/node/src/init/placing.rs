@@ -8,6 +8,8 @@ use cluster::{Config, NodeId, REPLICAS_MAX};
 pub struct NewShards {
     /// Each region's name and members. A member is a node's name, or the host of a new node.
     pub regions: Vec<(String, Vec<String>)>,
+    /// The region and members of the log-only replicas, if there are to be any.
+    pub log_only: Option<(String, Vec<String>)>,
     /// By default, the number of members of the largest region.
     pub count: Option<usize>,
     /// Pairs of regions, each with its RTT in milliseconds.
@@ -23,6 +25,15 @@ pub struct Placed {
     pub gains: Vec<(NodeId, Vec<usize>)>,
     /// The tables of the others.
     pub new_tables: String,
+}
+
+/// What a new table is for.
+#[derive(Clone, Copy)]
+enum Purpose<'a> {
+    Full(&'a [usize]),
+    LogOnly(&'a [usize]),
+    Gateway,
+    Spare,
 }
 
 /// What a new node must not collide with.
@@ -43,11 +54,32 @@ impl NewShards {
     }
 
     /// Each region's members take the shards in turn, so that a region has one replica of each.
-    pub(super) fn place(&self, old: &Config, spares: &[(String, Vec<String>)]) -> Result<Placed> {
-        let (known, first) = (&old.nodes, old.next_shard());
-        let (regions, most) = (&self.regions, self.members_max());
-        ensure!((1..=REPLICAS_MAX).contains(&regions.len()), "name 1 to {REPLICAS_MAX} regions");
-        ensure!(self.count() >= most, "some hosts would get no shard; use {most} shards or more");
+    pub(super) fn place(
+        &self,
+        old: &Config,
+        gateways: &[(String, Vec<String>)],
+        spares: &[(String, Vec<String>)],
+    ) -> Result<Placed> {
+        let (count, first) = (self.regions.len(), old.next_shard().0);
+        ensure!((1..=REPLICAS_MAX).contains(&count), "name 1 to {REPLICAS_MAX} regions");
+        ensure!(
+            self.log_only.is_none() || count == REPLICAS_MAX - 1,
+            "a log-only replica is the fifth beside four full ones; name four regions"
+        );
+        self.place_these(old, &Vec::from_iter(first..first + self.count()), gateways, spares)
+    }
+
+    pub(super) fn place_these(
+        &self,
+        old: &Config,
+        shards: &[usize],
+        gateways: &[(String, Vec<String>)],
+        spares: &[(String, Vec<String>)],
+    ) -> Result<Placed> {
+        let (known, regions) =
+            (&old.nodes, Vec::from_iter(self.regions.iter().chain(&self.log_only)));
+        let most = regions.iter().map(|(_, members)| members.len()).max().unwrap_or(0);
+        ensure!(shards.len() >= most, "some hosts would get no shard; use {most} shards or more");
         let mut taken = Vec::from_iter(known.iter().map(|node| Taken {
             name: node.name.clone(),
             region: &node.region,
@@ -64,34 +96,47 @@ impl NewShards {
             ensure!(!is_repeated, "region {region} is named twice; list all its hosts at once");
             ensure!(!members.is_empty(), "region {region} has no hosts");
             for (index, member) in members.iter().enumerate() {
-                let shards = (first.0 + index..first.0 + self.count()).step_by(members.len());
+                let shards =
+                    Vec::from_iter(shards.iter().copied().skip(index).step_by(members.len()));
+                let is_log_only = position == self.regions.len();
                 match known.iter().position(|node| node.name == *member) {
                     Some(id) if known[id].region != *region => {
                         bail!("{member} is in {}, not in {region}", known[id].region)
                     }
-                    Some(id) => placed.gains.push((NodeId(id), shards.collect())),
+                    Some(id) if known[id].log_only != is_log_only => {
+                        bail!(
+                            "{member} can have only {} replicas",
+                            if is_log_only { "full" } else { "log-only" }
+                        )
+                    }
+                    Some(id) => placed.gains.push((NodeId(id), shards)),
                     None => {
-                        let shards = Vec::from_iter(shards);
+                        let purpose = if is_log_only {
+                            Purpose::LogOnly(&shards)
+                        } else {
+                            Purpose::Full(&shards)
+                        };
                         placed.new_tables +=
-                            &self.new_table(region, member, Some(&shards), &mut taken)?;
+                            &self.new_table(region, member, purpose, &mut taken)?;
                     }
                 }
             }
         }
-        for (region, hosts) in spares {
-            for host in hosts {
-                placed.new_tables += &self.new_table(region, host, None, &mut taken)?;
+        for (purpose, regions) in [(Purpose::Gateway, gateways), (Purpose::Spare, spares)] {
+            for (region, hosts) in regions {
+                for host in hosts {
+                    placed.new_tables += &self.new_table(region, host, purpose, &mut taken)?;
+                }
             }
         }
         Ok(placed)
     }
 
-    /// With no `shards`, it is the table of a spare.
     fn new_table<'a>(
         &self,
         region: &'a str,
         host: &'a str,
-        shards: Option<&[usize]>,
+        purpose: Purpose,
         taken: &mut Vec<Taken<'a>>,
     ) -> Result<String> {
         let neighbours = taken.iter().filter(|it| it.address.is_some_and(|(on, _)| on == host));
@@ -101,9 +146,15 @@ impl NewShards {
         // A host that has a node already gets another, on the next four ports.
         let ends = neighbours.filter_map(|it| Some(it.address?.1 + 4));
         let port = ends.fold(usize::from(self.port), usize::max);
-        let (kind, stem, shards) = match shards {
-            Some(shards) => ("node", region.to_owned(), format!("shards = {shards:?}\n")),
-            None => ("spare", format!("{region}-spare"), String::new()),
+        let (kind, stem, shards) = match purpose {
+            Purpose::Full(shards) => ("node", region.to_owned(), format!("shards = {shards:?}\n")),
+            Purpose::LogOnly(shards) => {
+                ("node", region.to_owned(), format!("shards = {shards:?}\nlog_only = true\n"))
+            }
+            Purpose::Gateway => {
+                ("node", format!("{region}-gateway"), "shards = []\ngateway_only = true\n".into())
+            }
+            Purpose::Spare => ("spare", format!("{region}-spare"), String::new()),
         };
         let mut names = (0..=taken.len()).map(|number| format!("{stem}-{number}"));
         let name = names.find(|name| taken.iter().all(|it| it.name != *name));
@@ -112,9 +163,14 @@ impl NewShards {
         let host = if host.contains(':') { format!("[{host}]") } else { host.to_owned() };
         let [client, peer, http, cluster] =
             [0, 1, 2, 3].map(|step| format!("{host}:{}", port + step));
+        let cluster = if let Purpose::Gateway = purpose {
+            String::new()
+        } else {
+            format!("cluster = {cluster:?}\n")
+        };
         Ok(format!(
             "\n[[{kind}]]\nname = {name:?}\nregion = {region:?}\nclient = {client:?}\n\
-             cluster = {cluster:?}\npeer = {peer:?}\nhttp = {http:?}\ndata = {:?}\n{shards}",
+             {cluster}peer = {peer:?}\nhttp = {http:?}\ndata = {:?}\n{shards}",
             self.data.join(&name)
         ))
     }

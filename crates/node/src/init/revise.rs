@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Config, NodeId, ShardId};
+use cluster::{Config, NodeId, REPLICAS_MAX, ShardId};
 use toml_edit::{Array, DocumentMut, Item, table, value};
 
-use super::NewShards;
+use super::placing::{NewShards, Placed};
 use crate::certificates;
 
 /// Reads a file that is about to get the next revision, and also returns it with the present holders. One that is out of
@@ -30,7 +30,32 @@ pub fn add_shards(
     running: &Config,
     shards: &NewShards,
 ) -> Result<Config> {
-    let placed = shards.place(old, &[])?;
+    add(path, old, running, shards.place(old, &[], &[])?, shards)
+}
+
+/// Gives each shard that has four replicas a fifth, on the members of [`NewShards::log_only`]. Returns the new file.
+pub fn add_log_only(
+    path: &Path,
+    old: &Config,
+    running: &Config,
+    fifth: &NewShards,
+) -> Result<Config> {
+    let lacking = old.shard_ids().filter(|&it| old.hosts(it).len() == REPLICAS_MAX - 1);
+    let lacking = Vec::from_iter(lacking.map(|it| it.0));
+    ensure!(
+        !lacking.is_empty(),
+        "no shard has exactly four replicas, so none can gain a log-only fifth"
+    );
+    add(path, old, running, fifth.place_these(old, &lacking, &[], &[])?, fifth)
+}
+
+fn add(
+    path: &Path,
+    old: &Config,
+    running: &Config,
+    placed: Placed,
+    shards: &NewShards,
+) -> Result<Config> {
     let mut draft = Draft::open(path, old, &placed.new_tables)?;
     for (node, gained) in placed.gains {
         draft.shards_of(node)?.extend(gained.into_iter().map(|shard| shard as i64));

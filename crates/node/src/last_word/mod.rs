@@ -26,8 +26,8 @@ pub use self::watcher::watch;
 
 /// Gives the replica a watcher for as long as it lives. `path` is that of the cluster file.
 pub fn attach(order: &mut Order, path: &Path, node: &str, shard: ShardId) {
-    // A smaller shard cannot go on without any of its replicas.
-    if order.replicas() < 3 {
+    // A smaller shard cannot go on without any of its replicas. Nobody waits for a log-only one.
+    if order.replicas() < 3 || order.is_log_only() {
         return;
     }
     match Keeper::start(path, node, shard) {

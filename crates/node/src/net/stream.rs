@@ -32,13 +32,21 @@ pub fn dial_transfer(identity: &Identity, node: NodeId, shard: ShardId) -> io::R
 
 /// Returns once the other end has welcomed the link.
 pub(crate) fn dial(identity: &Identity, channel: Channel) -> io::Result<Stream> {
+    dial_with(identity, channel, &identity.hello(channel))
+}
+
+pub(crate) fn dial_with(
+    identity: &Identity,
+    channel: Channel,
+    hello: &Hello,
+) -> io::Result<Stream> {
     let node = channel.node;
     let name = identity.config.holder_name(node);
     identity.config.check_not_banned(name).map_err(io::Error::other)?;
     let tls = identity.tls.as_ref().map(|tls| tls.dial(&identity.config, name)).transpose()?;
     let mut stream = Stream::connect(identity.config.dial_address(identity.me, node), tls)?;
     identity.adjust_socket((&stream.socket).into(), channel);
-    stream.greet(&identity.hello(channel))?;
+    stream.greet(hello)?;
     stream.peer = name.into();
     Ok(stream)
 }
@@ -94,6 +102,11 @@ impl Stream {
     /// A second handle on the connection, by which another thread can wait for its end.
     pub(crate) fn socket(&self) -> io::Result<TcpStream> {
         self.socket.try_clone()
+    }
+
+    /// Drops any TLS session without a word.
+    pub(crate) fn into_socket(self) -> TcpStream {
+        self.socket
     }
 
     pub(crate) fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {

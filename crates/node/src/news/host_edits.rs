@@ -27,8 +27,8 @@ pub fn undone(own: &str, applied: Option<&str>, new: &str) -> Vec<String> {
 
 /// The same before a cluster's first edition, where the file that most hosts began with is the `base`.
 ///
-/// If most hosts have that `own` file, and the new one has any of its edits, it was made from that, and means the rest.
-/// Even so it is not taken to mean that a user gets back what it has lost.
+/// If most hosts have that `own` file, and the new one has any of its edits, it may remove a user that they have added.
+/// Taking access away is safe even if it is not meant.
 pub fn undone_by_first(own: &str, is_on_most_hosts: bool, base: &str, new: &str) -> Vec<String> {
     let [own, base, new] = [own, base, new].map(|it| it.parse::<Table>().unwrap_or_default());
     let revision = |it: &Table| it.get("revision").and_then(Value::as_integer);
@@ -49,7 +49,7 @@ fn undone_since(own: &Table, base: &Table, new: &Table, may_be_copy: bool) -> Ve
     let is_copy = may_be_copy && edited.clone().any(|it| new.get(it) == own.get(it));
     let undone = edited.filter(|it| new.get(it) == base.get(it));
     let unmeant =
-        undone.filter(|it| !is_copy || it.0.starts_with("user.") && base.contains_key(it));
+        undone.filter(|it| !is_copy || !it.0.starts_with("user.") || base.contains_key(it));
     BTreeSet::from_iter(unmeant.map(|(name, _)| name.clone())).into_iter().collect()
 }
 
@@ -81,13 +81,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_first_file_is_no_copy_by_another_value_and_never_means_a_removed_user() {
+    fn a_first_file_that_has_one_edit_still_undoes_the_others() {
         let file = |a, b, users| format!("a = {a}\nb = {b}\nuser = [{users}]");
         let app = "{ name = 'app' }";
         let undone_by =
             |new: String| undone_by_first(&file(2, 2, ""), true, &file(1, 1, app), &new);
         assert_eq!(undone_by(file(3, 1, app)), ["b", "user.app.name"]);
-        assert_eq!(undone_by(file(2, 1, app)), ["user.app.name"]);
+        assert_eq!(undone_by(file(2, 1, app)), ["b", "user.app.name"]);
     }
 
     #[test]

@@ -113,10 +113,9 @@ fn public_part(text: &str) -> Option<toml::Table> {
 }
 
 pub(super) fn make_public(cluster: &str, news: &News) -> Vec<u8> {
-    let file = news
-        .file
-        .as_ref()
-        .and_then(|file| Some(Edition { text: public_part(&file.text)?.to_string(), ..*file }));
+    let file = news.file.as_ref().and_then(|file| {
+        Some(Edition { text: public_part(&file.text)?.to_string(), stores: Vec::new(), ..*file })
+    });
     let config = news.file.as_ref().and_then(|file| Config::parse(&file.text).ok());
     let users_digest = config.map(|it| it.users_digest());
     let news = News { file, ..news.of_machines() };

@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 20")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 12, 20")]
     pub ask: Option<Ask>,
 }
 
@@ -31,6 +31,9 @@ pub enum Ask {
     /// To list a spare's jobs in doubt. A holder answers with its condition once the ledgers have them.
     #[prost(message, tag = "7")]
     List(SavedJobs),
+    /// To create the cluster's folder in the store that this file names. It answers with its condition.
+    #[prost(message, tag = "12")]
+    CreateArchive(File),
     /// A spare's or an operator's call, which only a holder answers.
     #[prost(message, tag = "20")]
     Seat(Box<host::seats::Call>),
@@ -101,6 +104,30 @@ pub struct Condition {
     /// In answer to a check, the settings that were edited on its host, and that the checked file would put back.
     #[prost(string, repeated, tag = "8")]
     pub host_edits: Vec<String>,
+    /// In answer to a check of a file with a new `file://` store.
+    #[prost(message, optional, tag = "12")]
+    pub archive_folder: Option<ArchiveFolder>,
+    /// The store in its plan, if it has been restored and has yet to announce that.
+    #[prost(fixed32, optional, tag = "13")]
+    pub planned_store: Option<cluster::StoreId>,
+    /// The store in force. Release 0.2 leaves it out.
+    #[prost(fixed32, optional, tag = "14")]
+    pub store: Option<cluster::StoreId>,
+    /// A whole restore was undone on it just before this process began.
+    #[prost(bool, tag = "15")]
+    pub has_undone_restore: bool,
+}
+
+/// What one host has of the cluster's folder in a store.
+#[derive(Clone, PartialEq, Message)]
+pub struct ArchiveFolder {
+    #[prost(string, tag = "1")]
+    pub path: String,
+    #[prost(bool, tag = "2")]
+    pub exists: bool,
+    /// See [`archive::Identity::objects`].
+    #[prost(string, repeated, tag = "3")]
+    pub identity: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

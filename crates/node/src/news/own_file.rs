@@ -14,7 +14,7 @@ use crate::passwords::check_hashes;
 use crate::transfer::message::{read, write};
 
 /// Its name in the data folder.
-const SAVED: &str = "news";
+pub(crate) const SAVED: &str = "news";
 /// A copy of [`News::restored_seats`], which release 0.2.0 leaves out whenever it saves the news.
 const RESTORED_SEATS: &str = "restored-seats";
 const JOINED: &str = "joined";
@@ -63,6 +63,10 @@ pub(super) fn unapplied_edition(text: &str, config: &Config, news: &News) -> Opt
         text: text.into(),
         ..Edition::default()
     })
+}
+
+pub(crate) fn has_saved_news(folder: &Path) -> bool {
+    folder.join(SAVED).exists()
 }
 
 /// Zeros would pass for an empty message, checksum and all.
@@ -158,6 +162,11 @@ impl OwnFile {
         let mut news = News { joined, ..News::default() };
         news.merge(&self.read_saved(name)?);
         Ok(news)
+    }
+
+    /// Reads a copy of the file that [`OwnFile::save_news`] wrote.
+    pub fn decode_news(bytes: Vec<u8>) -> Result<News> {
+        Ok(decode::<Saved>(Ok(bytes))?.news)
     }
 
     /// A damaged file counts as none, since any other machine has the same.

@@ -10,12 +10,11 @@ use tracing::warn;
 use super::holder::{look_into_retirement, tell_peers, tenure};
 use super::spare::wait_for_seat;
 use crate::news::{Desk, last_in_force};
-use crate::sequel::Then;
-use crate::{Retired, signals, start, storage};
+use crate::sequel::{Inheritance, Then};
+use crate::{Retired, start, storage};
 
 /// Runs the node until it has left, or cannot go on.
-pub fn run(path: &Path, name: &str) -> Result<Then> {
-    let mut signals = signals::defer_reloads()?;
+pub fn run(path: &Path, name: &str, mut inheritance: Inheritance) -> Result<Then> {
     let ended = match Then::inherited() {
         Some(Then::Retire) => tenure(&last_in_force(path, name)?, name),
         _ => None,
@@ -32,7 +31,7 @@ pub fn run(path: &Path, name: &str) -> Result<Then> {
         Some(seat) if cause == Cause::Start && has_data_of.is_none_or(|it| it == seat) => {
             (seat, config, None)
         }
-        _ => match wait_for_seat(path, &desk, &mut signals, cause)? {
+        _ => match wait_for_seat(path, &desk, &mut inheritance, cause)? {
             Err(then) => return Ok(then),
             Ok(appointment) => {
                 // They refuse its links until they know of it.
@@ -45,8 +44,15 @@ pub fn run(path: &Path, name: &str) -> Result<Then> {
     if tenure(&config, name).is_none_or(|(held, _)| held != seat) {
         return Ok(Then::Restart);
     }
-    match start::hold(path, desk, signals, config.clone(), seat, appointment)? {
-        Then::Retire => after_retirement(path, name, &config, seat),
+    if crate::backup::restore_if_deferred(&config, name, &desk.news())? {
+        return Ok(Then::Restart);
+    }
+    let ports = inheritance.ports.clone();
+    match start::hold(path, desk, inheritance, config.clone(), seat, appointment)? {
+        Then::Retire => {
+            ports.close();
+            after_retirement(path, name, &config, seat)
+        }
         then => Ok(then),
     }
 }

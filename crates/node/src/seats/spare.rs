@@ -11,8 +11,6 @@ use host::HANDSHAKE_TIMEOUT;
 use host::seats::{Call, Cause, Notice, Reply, Spare, SpareOutput};
 use host::storage::Fetch;
 use monitor::report::{Activity, Report, Transfer};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 use store::Folder;
 use tracing::{debug, error, info, warn};
 
@@ -23,7 +21,7 @@ use crate::http::{self, Probe};
 use crate::net::hello::Identity;
 use crate::news::Desk;
 use crate::news::message::{Answer, Ask, Condition, File};
-use crate::sequel::{Leaver, Then};
+use crate::sequel::{Inheritance, Leaver, Then};
 use crate::transfer::{self, Progress, Sources};
 use crate::{Retired, sequel, settings, start, storage};
 
@@ -62,12 +60,13 @@ struct Waiting {
 pub fn wait_for_seat(
     path: &std::path::Path,
     desk: &Arc<Desk>,
-    signals: &mut Signals,
+    Inheritance { signals, ports }: &mut Inheritance,
     cause: Cause,
 ) -> Result<Result<Appointment, Then>> {
+    ports.close();
     let (name, (sender, events)) = (desk.name(), mpsc::channel());
     let bell = sender.clone();
-    let leaver = Leaver::new(Arc::new(move || _ = bell.send(Event::News)));
+    let leaver = Leaver::new(Arc::new(move || _ = bell.send(Event::News)), ports.clone());
     desk.restart_on_going_back(leaver.clone());
     crate::restarts::allow(desk, path, leaver.clone());
     let bell = sender.clone();
@@ -87,7 +86,6 @@ pub fn wait_for_seat(
         _ => None,
     });
     let _port = Port::open(peer_address, desk.clone())?;
-    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| signals.add_signal(signal))?;
 
     let (began, shared) = (Instant::now(), Arc::new(RwLock::new(identity.clone())));
     let has_data_of = storage::has_data_of(config, name);
@@ -107,11 +105,8 @@ pub fn wait_for_seat(
     info!(name, region = contact.region, %peer_address, event = "spare", "waiting as a spare");
     loop {
         sequel::reap_inherited_children();
-        for signal in signals.pending() {
-            match signal {
-                SIGHUP => waiting.reread(),
-                _ => return Ok(Err(Then::Exit)),
-            }
+        if signals.take_reload() {
+            waiting.reread();
         }
         if let Some(then) = leaver.asked() {
             return Ok(Err(then));
@@ -224,7 +219,11 @@ impl Waiting {
         let sources = Sources {
             shard,
             lane: seat.and_then(|it| config.lane_of(shard, it)).expect("it copies for a seat"),
-            names: config.hosts(shard).iter().map(|&it| config.nodes[it].name.clone()).collect(),
+            names: config
+                .full_hosts(shard)
+                .iter()
+                .map(|&it| config.nodes[it].name.clone())
+                .collect(),
             dial: start::transfer_dial(self.identity.clone()),
             tell: Arc::new(move |told| {
                 if let Progress::Reached(transfer) = told {

@@ -84,7 +84,11 @@ pub fn vacate(
         None => format!("the cluster has no node named {name}; see `waybill nodes`"),
     })?;
     let (old, node) = (config.holder(seat), &config.nodes[seat]);
-    let near = config.node_ids().filter(|&it| config.nodes[it].region == node.region);
+    anyhow::ensure!(
+        !node.gateway_only,
+        "{name} is only a gateway, and has nothing to hand over; just stop it"
+    );
+    let near = config.seat_ids().filter(|&it| config.nodes[it].region == node.region);
     // A spare that hears nobody in its region calls the peers of the first seat there.
     let shards = near.clone().take(1).chain([seat]).flat_map(|it| &config.nodes[it].shards);
     let peers = shards.flat_map(|&shard| config.hosts(shard)).copied();

@@ -1,4 +1,4 @@
-//! The thread that fetches peers' states and writes checkpoints, as the policy asks.
+//! The thread that loads and writes checkpoints, and fetches peers' states, as the policy asks.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -6,11 +6,13 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use host::storage::{AfterFetch, Fetch, Origin};
+use host::storage::{AfterFetch, Fetch, Origin, Sizes};
 use replica::checkpoint::{Capture, Checkpointer};
 use tracing::{debug, error, info, warn};
 
+use super::restart::{self, Condemned};
 use super::{Host, Pacer, Stream, Turn};
+use crate::replay::yielding;
 use crate::transfer::{self, Progress, Sources};
 
 /// A checkpoint that takes less time is logged only at debug level, since there can be several each
@@ -18,8 +20,10 @@ use crate::transfer::{self, Progress, Sources};
 const WORTH_A_LINE: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
+    Load,
+    Recall(u64),
     Fetch(Box<Fetch>),
-    Save(Box<Capture>, Option<Arc<archive::Backlog>>),
+    Save(Box<Capture>, Sizes, Option<Arc<archive::Backlog>>),
 }
 
 #[derive(Default)]
@@ -79,8 +83,11 @@ impl Worker {
     /// Ends when the node stops, or the disk has failed.
     fn run(mut self, jobs: mpsc::Receiver<Job>) {
         let outcome = jobs.into_iter().try_for_each(|job| match job {
+            Job::Load => self.load(),
+            Job::Recall(number) => self.recall(number),
             Job::Fetch(fetch) => self.fetch(*fetch),
-            Job::Save(capture, unarchived) => {
+            Job::Save(capture, sizes, unarchived) => {
+                self.checkpointer.resize(sizes.log_bytes);
                 if let Some(Err(error)) = unarchived.map(|it| it.sync()) {
                     warn!(
                         "cannot spool the log, so a restart may leave a gap in the archive: {error}"
@@ -89,9 +96,36 @@ impl Worker {
                 self.save(*capture)
             }
         });
-        if let Err(Ok(failure)) = outcome.map_err(anyhow::Error::downcast) {
-            self.host.remote.fail(failure);
+        match outcome.map_err(anyhow::Error::downcast) {
+            Err(Ok(failure)) => self.host.remote.fail(failure),
+            Err(Err(other)) if other.is::<Condemned>() => self.host.remote.stop(other),
+            _ => {}
         }
+    }
+
+    fn load(&self) -> Result<()> {
+        let began = Instant::now();
+        let checkpointer = &self.checkpointer;
+        let keyspace = match yielding(|| restart::load_keys(checkpointer)) {
+            Err(damage @ store::Error::Damaged { .. }) => {
+                self.checkpointer.condemn(&damage)?;
+                return Err(Condemned(damage).into());
+            }
+            loaded => loaded?,
+        };
+        self.checkpointer.remove_unused()?;
+        info!(keys = keyspace.key_count(), took = ?began.elapsed(), "loaded the checkpoint");
+        self.report(|turn| turn.storage.policy.handle_loaded(turn.replica, keyspace))
+    }
+
+    fn recall(&self, number: u64) -> Result<()> {
+        let read = self.checkpointer.read_volume(number);
+        let records = read
+            .inspect_err(|why| error!("cannot serve old writes to a peer: {why}"))
+            .unwrap_or_default();
+        self.host
+            .remote
+            .call(move |it| it.storage.policy.handle_recalled(it.now, it.replica, number, records))
     }
 
     fn fetch(&mut self, mut fetch: Fetch) -> Result<()> {
@@ -144,7 +178,7 @@ impl Worker {
         });
         let written = match saved {
             Err(full) if full.is_disk_full() => {
-                error!("no room for a checkpoint, so the log keeps growing: {full}");
+                error!("no room for a checkpoint, so this replica has none for more data: {full}");
                 return self.report(|turn| turn.storage.policy.handle_disk_full(turn.now));
             }
             saved => saved?,

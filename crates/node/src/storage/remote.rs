@@ -50,11 +50,13 @@ impl Remote {
 
     /// Stops the node, because its disk can no longer be trusted to keep what we write.
     pub fn fail(&self, error: store::Error) {
-        let advice = match error.is_disk_full() {
-            true => "the disk is full; nothing acknowledged is lost: make room and start the node",
-            false => "the disk has failed; nothing acknowledged is lost: mend or replace it",
-        };
-        self.send(Box::new(move |_| Err(anyhow::Error::new(error).context(advice))));
+        let advice = "the disk has failed; nothing acknowledged is lost: mend or replace it";
+        self.stop(anyhow::Error::new(error).context(advice));
+    }
+
+    /// Ends the node's loop with this error.
+    pub fn stop(&self, error: anyhow::Error) {
+        self.send(Box::new(move |_| Err(error)));
     }
 
     fn send(&self, task: Task) {

@@ -17,6 +17,21 @@ use tracing::{error, info, warn};
 use super::DataFolder;
 
 const MOST_LOADING_THREADS: usize = 8;
+/// A smaller checkpoint is loaded in less time than a start takes, so the replica would vote no sooner without it.
+const VOTES_FIRST_FROM: u64 = 16 << 20;
+
+/// The checkpoint has proved damaged after the replica began to vote. The node runs anew, and then sets its files aside.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Condemned(pub Error);
+
+/// When a replica gets its keys.
+#[derive(Clone, Copy, PartialEq)]
+enum Keys {
+    AtOnce,
+    /// If it has peers, and its checkpoint is large.
+    AfterVoting,
+}
 
 /// Loads a replica. If any of its files is damaged, all are set aside. Using the undamaged part
 /// would be like starting from an old disk, which is no safer than an empty one, and would rely on
@@ -48,17 +63,17 @@ pub(super) fn restart(
     Ok((read(folder, shard, config, now)?, true))
 }
 
-pub(crate) fn read(
+fn read(
     folder: &DataFolder,
     shard: ShardId,
     config: order::Config,
     now: &dyn Fn() -> Now,
 ) -> store::Result<Restarted> {
     let disk = folder.files.shard(shard.0).map_err(Error::io("open", "the shard's folder"))?;
-    read_on(folder, shard, disk, config, now)
+    read_with(folder, shard, disk, config, now, Keys::AfterVoting)
 }
 
-/// The same for files of `shard` that may have been set aside.
+/// Reads all of some files of `shard`, which may have been set aside.
 pub(crate) fn read_on(
     folder: &DataFolder,
     shard: ShardId,
@@ -66,14 +81,32 @@ pub(crate) fn read_on(
     config: order::Config,
     now: &dyn Fn() -> Now,
 ) -> store::Result<Restarted> {
+    read_with(folder, shard, disk, config, now, Keys::AtOnce)
+}
+
+fn read_with(
+    folder: &DataFolder,
+    shard: ShardId,
+    disk: store::RealDisk,
+    config: order::Config,
+    now: &dyn Fn() -> Now,
+    keys: Keys,
+) -> store::Result<Restarted> {
     let began = Instant::now();
     let found = folder.read(shard, disk)?;
     if found.torn_tail {
         warn!(%shard, "dropped the end of the log, which a crash had cut short before its sync");
     }
     let is_empty = found.cut.is_none() && found.records.is_empty();
-    let restarted = Restarted::new(found, order::Config { shard: shard.0, ..config }, load, now)?;
-    if is_empty {
+    let is_worthwhile = config.replicas > 1 && found.checkpointer.bytes() >= VOTES_FIRST_FROM;
+    let config = order::Config { shard: shard.0, ..config };
+    let restarted = match keys == Keys::AfterVoting && is_worthwhile {
+        true => Restarted::before_loading(found, config, load_tables, now)?,
+        false => Restarted::new(found, config, load, now)?,
+    };
+    if is_empty && restarted.order.is_log_only() {
+        info!(%shard, "no log here: waiting to join the full replicas");
+    } else if is_empty {
         info!(
             %shard,
             "no data here: waiting to copy it from peers (a new cluster needs `waybill form`)"
@@ -87,12 +120,21 @@ pub(crate) fn read_on(
     Ok(restarted)
 }
 
-/// Builds the slots on several threads, which is most of the time that a large restart takes.
 fn load(checkpointer: &Checkpointer) -> store::Result<(Keyspace, Tables)> {
-    // The tables come first, since the slots of a later level would look like nonsense.
+    let tables = load_tables(checkpointer)?;
+    Ok((load_keys(checkpointer)?, tables))
+}
+
+/// The tables come first, since the slots of a later level would look like nonsense.
+fn load_tables(checkpointer: &Checkpointer) -> store::Result<Tables> {
     let tables = checkpointer.load_tables()?;
     let readable = crate::settings::level().check_reads(tables.levels.in_force());
     readable.map_err(|why| store::Error::unintelligible("the checkpoint", why))?;
+    Ok(tables)
+}
+
+/// Builds the slots on several threads, which is most of the time that a large restart takes.
+pub(super) fn load_keys(checkpointer: &Checkpointer) -> store::Result<Keyspace> {
     let mut keyspace = checkpointer.empty_keyspace();
     let waiting = Mutex::new(checkpointer.saved_slots().collect::<Vec<_>>().into_iter());
     let next = || waiting.lock().expect("no panic under the lock").next();
@@ -109,5 +151,5 @@ fn load(checkpointer: &Checkpointer) -> store::Result<(Keyspace, Tables)> {
     for (slot, contents) in built?.into_iter().flatten() {
         keyspace.set_slot(slot, contents);
     }
-    Ok((keyspace, tables))
+    Ok(keyspace)
 }

@@ -7,7 +7,7 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cluster::ShardId;
@@ -31,19 +31,24 @@ pub(crate) struct Waiver {
     pub excused_shards: Vec<ShardId>,
 }
 
+/// The lock file's inode, length and ctime. Every start changes that file, and no copy can set a ctime.
+pub(super) type LockStamp = (u64, u64, i64, i64);
+
+pub(super) fn lock_stamp(path: &Path) -> io::Result<LockStamp> {
+    fs::metadata(path).map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+}
+
 /// Tells one opening of a folder from those of its copies, and from those after a start.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Occasion {
-    /// The lock file's inode, length and ctime. Every start changes that file, and no copy can set a ctime.
-    lock: (u64, u64, i64, i64),
+    lock: LockStamp,
     uptime_seconds: i64,
 }
 
 impl Occasion {
     pub fn of(folder: &store::Folder) -> io::Result<Occasion> {
-        let lock = folder.lock_metadata()?;
         Ok(Occasion {
-            lock: (lock.ino(), lock.len(), lock.ctime(), lock.ctime_nsec()),
+            lock: lock_stamp(&folder.lock_path())?,
             uptime_seconds: clock_gettime(ClockId::Boottime).tv_sec,
         })
     }

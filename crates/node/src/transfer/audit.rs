@@ -40,7 +40,7 @@ impl RecentDigests {
 }
 
 pub(crate) fn spawn_auditor(host: Host, recent: RecentDigests) -> io::Result<()> {
-    if host.names.len() == 1 {
+    if host.names.len() == 1 || host.is_log_only() {
         return Ok(());
     }
     host.clone().spawn_background("audit", move || {

@@ -31,6 +31,7 @@ pub(crate) fn relief(view: &View) -> Relief {
     let mut ahead = nearest(view, is_far_ahead);
     let present = view.config.others().filter(|&peer| view.is_present(peer)).count();
     let may_carry = 1 + present >= view.config.majority() && !ahead.iter().any(goes_on);
+    ahead.retain(|&peer| !view.config.is_log_only(peer));
     ahead.truncate(ahead.partition_point(|&peer| is_in_touch(view, peer)).max(1));
     let turn = (view.now.mono.as_millis() / CHECKPOINT_TURN.as_millis()) as usize;
     Relief { source: ahead.get(turn % ahead.len().max(1)).copied(), may_carry }

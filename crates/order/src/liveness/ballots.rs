@@ -56,7 +56,7 @@ fn needed_sync_time(view: &View) -> Duration {
 /// Whether the first ballot cannot finish, since one of its voters is missing, and I am the
 /// lowest replica that can propose another.
 pub fn should_propose_at_once(view: &View, lane: usize) -> bool {
-    let (me, replicas) = (view.config.me, view.config.replicas);
+    let (me, replicas) = (view.config.me, view.config.full_replicas());
     let patience = view.network.patience(view.core);
     let is_live = |replica: usize| {
         replica == me || view.links[replica].ticked_within(view.now.mono, patience)

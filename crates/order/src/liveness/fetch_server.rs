@@ -4,6 +4,7 @@
 //! replica to spare. By the time that commits showed that, seconds of it would be queued ahead of them. So it is
 //! served in proportion to what the shard writes, for which the machine is sized, unless commits wait for it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use crate::message::{Chunk, Fetch};
 use crate::pieces::Piece;
 use crate::record::Position;
 use crate::safety::lane::Lane;
+use crate::safety::log_only::Volume;
 use crate::{Config, Rule};
 
 /// The most that is sent of a lane unasked. The receiver fetches the rest.
@@ -37,6 +39,9 @@ const LATE_FROM: Duration = Duration::from_millis(30);
 /// A shard counts as writing at least this much.
 const WRITTEN_BYTES_PER_SECOND_MIN: f64 = 8e6;
 
+/// A volume that has been read back stays in memory for this long after its last chunk.
+const VOLUME_LINGERS: Duration = Duration::from_secs(2);
+
 /// One message's worth of a fetch.
 pub(crate) struct Delivery {
     pub to: usize,
@@ -54,6 +59,8 @@ pub(crate) struct FetchServer {
     catch_up_until: Duration,
     /// Its links have lately been full, so catching up does not speed up again before this.
     wary_until: Duration,
+    /// The volumes that have been read back, by number, and when each was last of use.
+    volumes: BTreeMap<u64, (Volume, Duration)>,
 }
 
 impl FetchServer {
@@ -85,10 +92,11 @@ impl FetchServer {
 
     /// Sends the other replicas, unasked, what they seem to lack of a lane that is being sealed.
     /// They may accept the seal only once they hold it, and asking would take another RTT.
+    /// One that is far behind must ask, since all that it lacks would fill my links and get my own lane sealed too.
     pub fn share_tail(&mut self, view: &View, lane: usize, until: Position) {
         for peer in view.config.others().filter(|&peer| peer != lane) {
             let after = view.gossip[peer].ranges[lane].held;
-            if after.term == until.term && after < until && view.is_present(peer) {
+            if after.term == until.term && after < until && view.keeps_up(peer) {
                 self.send_unasked(peer, lane, after, until);
             }
         }
@@ -99,7 +107,23 @@ impl FetchServer {
         self.serving.iter().map(|it| self.due(view, it)).min()
     }
 
+    /// A volume that some fetch waits for.
+    pub fn wanted_volume(&self, view: &View) -> Option<u64> {
+        self.serving.iter().find_map(|(_, fetch)| self.volume_awaited_by(view, fetch))
+    }
+
+    pub fn note_volume(&mut self, now: Duration, number: u64, volume: Volume) {
+        self.volumes.insert(number, (volume, now));
+    }
+
+    fn volume_awaited_by(&self, view: &View, fetch: &Fetch) -> Option<u64> {
+        volume_for(view, fetch).filter(|number| !self.volumes.contains_key(number))
+    }
+
     fn due(&self, view: &View, (peer, fetch): &(usize, Fetch)) -> Duration {
+        if self.volume_awaited_by(view, fetch).is_some() {
+            return Duration::MAX;
+        }
         let is_paced = is_catching_up(view, *peer, fetch);
         let paced_until = if is_paced { self.catch_up_until } else { Duration::ZERO };
         self.busy_until.max(paced_until).saturating_sub(PACE_BURST)
@@ -108,12 +132,35 @@ impl FetchServer {
     /// The next chunk, if one is due.
     pub fn poll(&mut self, view: &View) -> Option<Delivery> {
         let (now, config) = (view.now.mono, view.config);
+        self.volumes.retain(|_, (_, used)| now < *used + VOLUME_LINGERS);
         let next = self.serving.iter().position(|it| self.due(view, it) <= now)?;
         let (to, mut fetch) = self.serving.remove(next);
         if view.gossip[to].is_deaf_to(config.me) {
             fetch.bytes = fetch.bytes.min(DETOUR_BYTES);
         }
-        let (chunk, records) = take_chunk(&view.lanes[fetch.lane as usize], &mut fetch, config);
+        let (index, after) = (fetch.lane as usize, fetch.after);
+        let (chunk, records) =
+            match volume_for(view, &fetch).and_then(|it| self.volumes.get_mut(&it)) {
+                Some((Volume { envelopes, seals }, used)) => {
+                    *used = now;
+                    let first = envelopes[index].partition_point(|it| it.position() <= after);
+                    take_chunk(
+                        seals[index].clone(),
+                        envelopes[index][first..].iter(),
+                        &mut fetch,
+                        config,
+                    )
+                }
+                None => {
+                    let lane = &view.lanes[index];
+                    take_chunk(
+                        lane.seals_from(after.term).collect(),
+                        lane.after(after),
+                        &mut fetch,
+                        config,
+                    )
+                }
+            };
         if !chunk.last {
             self.serving.push((to, fetch));
         }
@@ -140,6 +187,11 @@ impl FetchServer {
     }
 }
 
+/// Only what a peer has asked for is worth reading from the disk.
+fn volume_for(view: &View, fetch: &Fetch) -> Option<u64> {
+    view.core.volume_after(fetch.lane as usize, fetch.after).filter(|_| fetch.id != 0)
+}
+
 /// Whether the fetch is of a peer that is far behind, and without which the shard goes on.
 fn is_catching_up(view: &View, peer: usize, fetch: &Fetch) -> bool {
     let goes_on = |&other: &usize| view.keeps_up(other);
@@ -160,10 +212,14 @@ fn written_rate(view: &View) -> f64 {
 }
 
 /// Takes the next chunk off the front of `fetch`: some whole envelopes, or a piece of a large one.
-fn take_chunk(lane: &Lane, fetch: &mut Fetch, config: &Config) -> (Chunk, Vec<Bytes>) {
-    let seals = lane.seals_from(fetch.after.term).collect();
+fn take_chunk<'a>(
+    seals: Vec<Position>,
+    following: impl Iterator<Item = &'a Envelope>,
+    fetch: &mut Fetch,
+    config: &Config,
+) -> (Chunk, Vec<Bytes>) {
     let until = fetch.until;
-    let mut wanted = lane.after(fetch.after).take_while(|it| it.position() <= until).peekable();
+    let mut wanted = following.take_while(|it| it.position() <= until).peekable();
     let chunk_bytes = config.chunk_bytes;
     let is_large = |it: &Envelope| it.record.len() > chunk_bytes && Rule::Pieces.is_kept();
     let (mut records, mut bytes) = (Vec::new(), 0);

@@ -18,6 +18,8 @@ const LEAST_BYTES: usize = 12 << 10;
 /// The load counts with this part of what was written in the last one or two periods.
 const PERIOD: Duration = Duration::from_millis(500);
 const PARTS: usize = 20;
+/// Heartbeats in every short tick take about this much of a link in one period.
+const HEARTBEAT_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(crate) struct HeartbeatRoom {
@@ -64,6 +66,11 @@ impl HeartbeatRoom {
             return view.config.heartbeat_bytes;
         }
         load.max(self.proved).max(LEAST_BYTES).min(view.config.heartbeat_bytes)
+    }
+
+    /// Whether the lane's envelopes take less of a link than its heartbeats can.
+    pub fn has_light_load(&self) -> bool {
+        self.written.iter().all(|&bytes| bytes < HEARTBEAT_BYTES)
     }
 
     /// One slow peer does not count, since it cannot get the lane sealed by itself.

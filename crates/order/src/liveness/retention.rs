@@ -77,6 +77,7 @@ impl Retention {
             return None;
         }
         let fronts = view.lanes.iter().filter_map(|lane| lane.oldest_applied());
+        let fronts = fronts.filter(|it| it.position() <= view.core.droppable_through(it.lane));
         let oldest = fronts.min_by_key(|it| (it.time, it.lane))?;
         let (lane, position) = (oldest.lane, oldest.position());
         let is_spared = self.pin.as_ref().is_some_and(|pin| {

@@ -37,7 +37,13 @@ pub fn is_ahead(view: &View, peer: usize, lane: usize) -> bool {
 }
 
 pub fn can_serve(view: &View, peer: usize, lane: usize) -> bool {
-    is_ahead(view, peer, lane) && view.lanes[lane].holds(view.gossip[peer].ranges[lane].kept)
+    let range = view.gossip[peer].ranges[lane];
+    // A state is quicker to copy than a long log, so volumes are read only for what no full replica has.
+    let is_last_resort = || !view.full_peers().any(|other| is_ahead(view, other, lane));
+    is_ahead(view, peer, lane)
+        && view.lanes[lane].holds(
+            range.shelved.filter(|_| is_last_resort()).map_or(range.kept, |it| it.min(range.kept)),
+        )
 }
 
 /// The peers that qualify, those with a working direct link first, and then by distance.

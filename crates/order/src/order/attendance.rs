@@ -9,7 +9,7 @@ use super::Order;
 pub struct Attendance {
     /// The highest generation that is known to have come for the lane.
     pub generation: u32,
-    /// Whether the lane's last term has ended.
+    /// Whether the lane's last term has ended. A log-only replica has no terms, and counts as sealed while it is behind or silent.
     pub is_sealed: bool,
     /// For how long it has neither voted, started nor fetched. It is zero while the holder is heard, and
     /// endless if this process has never heard it.
@@ -33,7 +33,10 @@ impl Order {
             if is_me { self.is_started() } else { view.peers[lane].heartbeat.is_some() };
         Attendance {
             generation: self.generation_in(lane),
-            is_sealed: view.lanes[lane].is_decided(view.lanes[lane].top),
+            is_sealed: match view.config.is_log_only(lane) {
+                true => is_me || !view.keeps_up(lane),
+                false => view.lanes[lane].is_decided(view.lanes[lane].top),
+            },
             absence,
             votes: has_started && absence.is_zero(),
             voted_after: match is_me {

@@ -54,7 +54,7 @@ fn a_peers_vote_to_end_a_term_before_an_applied_envelope_stops_no_node() {
         if millis > 150 && (from, out.to) == (1, 0) {
             let accepted = Step::Accepted(Proposal { ballot: Ballot::default(), seq: 0 });
             let body = Some(Body::Vote(Vote { lane: 2, term: 1, step: Some(accepted) }));
-            let message = Message::from_bytes(out.bytes.clone(), 3).unwrap();
+            let message = Message::from_bytes(out.bytes.clone(), &Config::new(0, 3, 0)).unwrap();
             out.bytes = record::encode(&Message { body, ..message });
         }
         Some(millis)
@@ -67,7 +67,7 @@ fn a_peers_vote_to_end_a_term_before_an_applied_envelope_stops_no_node() {
 fn no_envelope_is_relayed_unasked_over_a_link_that_has_a_queue() {
     let mut relayed = Vec::new();
     let applied = run(3000, (&[500, 1700], 3), |millis, from, out| {
-        let message = Message::from_bytes(out.bytes.clone(), 3).unwrap();
+        let message = Message::from_bytes(out.bytes.clone(), &Config::new(0, 3, 0)).unwrap();
         let is_unasked = message.to.is_none() && !message.envelopes.is_empty();
         if (from, message.author, out.to) == (1, 2, 0) && is_unasked {
             relayed.push(millis / 1000);

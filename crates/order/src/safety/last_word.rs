@@ -28,14 +28,14 @@ fn endless() -> Time {
 
 impl Core {
     /// The message for all peers, should I write nothing more in the term that I have opened.
-    pub(crate) fn last_word(&self) -> Bytes {
+    pub(crate) fn last_word(&self, signature: Option<u64>) -> Bytes {
         let lane = &self.lanes[self.config.me];
         let since = Position::new(lane.head.term, lane.head.seq.saturating_sub(ENVELOPES_MAX));
         let mut records = Vec::from_iter(lane.after(since).map(|it| it.record.clone()));
         while records.iter().map(Bytes::len).sum::<usize>() > ENVELOPE_BYTES_MAX {
             records.remove(0);
         }
-        let mut word = LastWord { last: lane.head, time: lane.head_time };
+        let mut word = LastWord { last: lane.head, time: lane.head_time, signature };
         if !Rule::LastWordCoversHead.is_kept() && records.pop().is_some() {
             word.last.seq -= 1;
         }
@@ -48,12 +48,24 @@ impl Core {
         promise.is_some_and(|it| (it.last.term, it.time) == (self.lanes[lane].top, endless()))
     }
 
-    pub(super) fn handle_last_word(&mut self, lane: usize, last: Position) {
+    /// Whether this lane's highest term is over, or is being sealed.
+    pub fn is_lane_lost(&self, lane: usize) -> bool {
+        !self.lanes[lane].is_open() || self.has_last_word(lane)
+    }
+
+    /// The signature of the latest last word from this lane.
+    pub fn last_signature(&self, lane: usize) -> Option<u64> {
+        self.peers[lane].last_signature
+    }
+
+    pub(super) fn handle_last_word(&mut self, lane: usize, word: LastWord) {
+        let LastWord { last, signature, .. } = word;
         self.learn_term(lane, last.term);
         let promise = Some(Promise { last, time: endless() });
         let is_news = !self.lanes[lane].is_decided(last.term) && self.peers[lane].promise < promise;
         if self.is_started() && is_news {
             self.count_promise(lane, promise);
+            self.peers[lane].last_signature = signature;
             self.emit(Event::LastWord { lane, last });
         }
     }

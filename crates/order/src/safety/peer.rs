@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use crate::message::{Echo, Promise};
-use crate::record::Position;
+use crate::record::{Boot, Position};
 use crate::{MAX_REPLICAS, Time};
 
 #[derive(Default)]
 pub(crate) struct Peer {
+    /// How far it has each lane on disk, even if it has fenced the term. Only a log-only replica notes this.
+    pub held: [Position; MAX_REPLICAS],
     /// Whether its order lacks envelopes that I have applied.
     pub contradicts: bool,
+    /// An earlier boot with the same number, which this one's disk has therefore forgotten.
+    pub displaced: Option<Boot>,
     /// The latest time that the peer has vouched for.
     pub time: Time,
     /// The peer's acknowledgement of each lane.
@@ -24,4 +28,6 @@ pub(crate) struct Peer {
     pub heartbeat: Option<(Echo, Duration)>,
     /// The newest heartbeat of mine that the peer has echoed: when I sent it, and its time.
     pub echoed: Option<(Duration, Time)>,
+    /// The signature of its latest last word.
+    pub last_signature: Option<u64>,
 }

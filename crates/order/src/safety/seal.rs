@@ -5,7 +5,7 @@
 //! report includes it. Only a replica that holds the term up to the proposed end may accept it, so
 //! whatever a seal includes is saved too.
 //!
-//! The first ballot has no proposer. Its quorum is fixed as *every replica but the lane's owner*,
+//! The first ballot has no proposer. Its quorum is fixed as *every full replica but the lane's owner*,
 //! and each reports once, to everyone. All therefore work out the same value and accept it unasked,
 //! and a dead lane is sealed two one-way trips after it is suspected, wherever the survivors are.
 //! If one of them is missing too, ordinary ballots take over.
@@ -201,8 +201,10 @@ impl Core {
         let Some(sealing) = self.sealings.0.get(&(lane, term)) else { return };
         let mut reports = sealing.first_reports;
         reports[lane] = None;
+        let full_replicas = self.config.full_replicas();
+        reports[full_replicas..].fill(None);
         let count = reports.iter().flatten().count();
-        if count == self.config.replicas - 1 && count >= self.config.majority() {
+        if count == full_replicas - 1 && count >= self.config.majority() {
             let seq = self.choose_end(&reports);
             self.offer(lane, term, Proposal { ballot: Ballot::default(), seq });
         }

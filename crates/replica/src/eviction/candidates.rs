@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 
+use cluster::Database;
 use keyspace::{Candidate, Evictable, Sketch, Survey, position_of};
 use order::Time;
 
@@ -23,6 +24,8 @@ const WRITTEN_BETWEEN_SURVEYS_MIN: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Candidates {
+    /// Present if it lists only the keys of this database.
+    database: Option<Database>,
     listed: Vec<Candidate>,
     survey: Option<Survey>,
     /// The bytes that have been written since the last survey began, and when the shard had then got its slots.
@@ -40,8 +43,8 @@ pub enum Draw<'a> {
 
 impl Candidates {
     /// Replicas with different lanes draw differently.
-    pub fn new(lane: usize) -> Candidates {
-        Candidates { draws: (lane as u64) << 56, ..Candidates::default() }
+    pub fn new(lane: usize, database: Option<Database>) -> Candidates {
+        Candidates { database, draws: (lane as u64) << 56, ..Candidates::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -58,7 +61,7 @@ impl Candidates {
     }
 
     pub fn begin_survey(&mut self) {
-        (self.survey, self.written) = (Some(Survey::default()), 0);
+        (self.survey, self.written) = (Some(Survey::of(self.database)), 0);
     }
 
     pub fn note_written(&mut self, bytes: usize) {
@@ -66,7 +69,9 @@ impl Candidates {
     }
 
     pub fn extend(&mut self, more: impl IntoIterator<Item = Candidate>) {
-        self.survey.as_mut().map_or(&mut self.listed, |survey| &mut survey.found).extend(more);
+        let own =
+            more.into_iter().filter(|it| self.database.is_none_or(|own| own == it.database()));
+        self.survey.as_mut().map_or(&mut self.listed, |survey| &mut survey.found).extend(own);
     }
 
     /// Goes on with a survey, if one is due. As that ends, returns the memory of the keys that may not be evicted.

@@ -79,10 +79,11 @@ impl Stopwatch {
             let next = order.unapplied(time.previous(), time).next();
             let timing = next.map(|it| payload::timing(it.ops.clone())).unwrap_or_default();
             tables.ended_unsettled(time, &timing).any(|(begun, through)| {
-                let owed = self.owed_to(begun, tables).filter(|_| self.square < begun.stamp);
-                owed.is_some_and(|it| {
-                    begun.longer_end_after(gate.timed - it, tables.ageing) <= through
-                })
+                let ends_after = |time| begun.longer_end_after(time, tables.ageing) <= through;
+                // A verdict is dear, and a late shard has hundreds of these envelopes. Few have a life that ends yet.
+                self.square < begun.stamp
+                    && ends_after(Time::ZERO)
+                    && self.owed_to(begun, tables).is_some_and(|it| ends_after(gate.timed - it))
             })
         };
         // Another lane's envelope may have the time that a peer has applied.

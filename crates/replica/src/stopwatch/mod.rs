@@ -87,7 +87,7 @@ impl Stopwatch {
             (own.arrivals, presumed) = (Vec::new(), Time::MAX);
         }
         let mut witnessed = own.horizon;
-        for lane in 0..order.replicas() {
+        for lane in 0..order.full_replicas() {
             let last = order.unapplied_in(lane, Time::ZERO).last();
             let through = last.map_or(state.tables.stamp, |it| it.time).min(presumed);
             if own.at != Time::ZERO && through > own.settled {
@@ -131,10 +131,17 @@ impl Stopwatch {
         let tables = &state.tables;
         self.run_on(now, bounds, order.is_started());
         self.own.written_off = tables.written_off();
-        self.own.applied = self.own.applied.max(tables.stamp);
-        let unsettled = tables.lives.first_unsettled().map_or(Time::MAX, |it| it.time);
+        // A shard of four may have gained a log-only replica.
+        self.heard.resize(order.replicas(), None);
+        let unsettled = if order.is_log_only() {
+            // It passes no gate, and only the others know which lives are settled.
+            self.words().highest(|it| it.settled).next()
+        } else {
+            self.own.applied = self.own.applied.max(tables.stamp);
+            tables.lives.first_unsettled().map_or(Time::MAX, |it| it.time)
+        };
         self.own.forget_settled(order.applied_time().min(unsettled.previous()));
-        self.note_state(tables);
+        self.note_state(order, tables);
         self.note_arrivals(order, tables);
         self.own.horizon = order.horizon();
         if self.knows_time && order.is_started() && self.own.at <= self.own.horizon + GRACE {
@@ -179,8 +186,8 @@ impl Stopwatch {
     }
 
     /// The unsettled lives of a checkpoint have come with it.
-    fn note_state(&mut self, tables: &Tables) {
-        let unknown = (0..self.heard.len() as u32).map(|lane| self.own.held(lane)).min();
+    fn note_state(&mut self, order: &Order, tables: &Tables) {
+        let unknown = (0..order.full_replicas() as u32).map(|lane| self.own.held(lane)).min();
         let after = unknown.unwrap_or_default().max(self.square);
         for begun in tables.lives.unsettled_after(after) {
             if self.own.held(begun.lane) < begun.time {
@@ -195,7 +202,7 @@ impl Stopwatch {
     }
 
     fn note_arrivals(&mut self, order: &Order, tables: &Tables) {
-        for lane in 0..self.heard.len() {
+        for lane in 0..order.full_replicas() {
             for envelope in order.unapplied_in(lane, self.own.held(lane as u32)) {
                 let finding = payload::timing(envelope.ops.clone()).finding;
                 self.add_arrival(lane as u32, envelope.time, self.own.at);

@@ -97,7 +97,7 @@ pub struct Report {
 impl Link {
     /// A perfect and idle link, whose TCP connection has just opened.
     pub fn new(round_trip: Duration, seed: u64) -> Link {
-        let mut dice = Dice::new(seed);
+        let mut dice = Dice::new(crate::jitter::vary(seed));
         let ends = [Role::Dialler(address(1)), Role::Acceptor].map(|role| {
             let mut endpoint = Endpoint::new(Credentials::throwaway(), dice.seed());
             endpoint.open(Duration::ZERO, LINK, Peer { name: "peer".into(), role });

@@ -96,7 +96,9 @@ impl Judge {
     pub fn durable(&self, op: usize, machines: &[Machine], quorum: usize) -> Result<(), Violation> {
         let place = self.ops[op].place.expect("the op has committed");
         let copies = machines.iter().filter(|machine| !machine.replaced).filter(|machine| {
-            machine.rebuilding || machine.disk.checkpointed() > place || machine.disk.has_op(op)
+            machine.rebuilding
+                || !machine.is_log_only && machine.disk.checkpointed() > place
+                || machine.disk.has_op(op)
         });
         let (copies, quorum) = (copies.count(), if self.ops[op].allows_pair { 2 } else { quorum });
         require(copies >= quorum, "durability", || {

@@ -17,7 +17,7 @@ use store::SimulatedDisk;
 
 use super::history::{Answer, Ask, ConnectionId, Reads};
 use super::node::wall;
-use super::storage::{Hosted, formed_disk, restored_disk};
+use super::storage::{Hosted, Note, formed_disk, restored_disk};
 use super::{Crash, Plan, Verdict, World, promise};
 use crate::dice::Dice;
 
@@ -198,7 +198,8 @@ impl Operator {
         let disk = self.world.nodes[node].disks[&SHARD].copy();
         let config = self.world.file.config(node, 0, self.world.plan());
         let settings = super::cluster_file::settings(&config, node);
-        let replica = Hosted::open(SHARD, settings, &disk, now, &mut self.world.net).replica;
+        let replica =
+            Hosted::open(SHARD, settings, &disk, Note::default(), now, &mut self.world.net).replica;
         let time = replica.order().clock(now);
         let snapshot = through_a_file(&replica.salvage(self.lanes().len()).snapshot);
         Backup { shard: SHARD, time, snapshot }
@@ -216,7 +217,7 @@ impl Operator {
     fn marked_disk(&mut self, backup: Option<&Backup>) -> SimulatedDisk {
         let token = self.dice.bits();
         let restored = |it| restored_disk(it, self.lanes().len(), self.world.plan(), token);
-        backup.map_or_else(|| formed_disk(SHARD, self.world.plan(), token), restored)
+        backup.map_or_else(|| formed_disk(SHARD, 0, self.world.plan(), token), restored)
     }
 
     /// One node may have been out of reach, and come back with its old disk.

@@ -1,9 +1,10 @@
 //! An operator who adds and removes shards, and with them nodes and regions, by the steps of
-//! docs/resizing.md. The [`Rebalancer`](super::rebalancer::Rebalancer) goes on meanwhile.
+//! docs/reference/resizing.md. The [`Rebalancer`](super::rebalancer::Rebalancer) goes on meanwhile.
 
 use std::time::Duration;
 
 use cluster::ShardId;
+use replica::Replica;
 
 use super::history::Ask;
 use super::rebalancer::Line;
@@ -137,7 +138,8 @@ impl Resizer {
             world.start(node);
             return Step::Start(shard);
         }
-        if world.replicas().filter(|it| it.0 == shard && it.1.is_serving()).count() < hosts.len() {
+        let is_up = |it: &Replica| it.is_serving() || it.order().is_log_only() && it.is_on_duty();
+        if world.voters().filter(|it| it.0 == shard && is_up(it.1)).count() < hosts.len() {
             return Step::Start(shard);
         }
         hosts.into_iter().for_each(|node| world.add_to_balancer(node));

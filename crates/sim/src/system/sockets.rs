@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use gateway::{ClientId, Entrance, Gateway};
-use host::{ClientSocket, Clients, Connection};
+use host::{ClientSocket, Clients, Connection, GatewaySide, Post};
 
 use super::clients::Down;
 use super::finite::SocketCalls;
@@ -45,8 +45,8 @@ enum Incoming {
     Reset,
 }
 
-struct Socket {
-    connection: usize,
+pub struct Socket {
+    pub connection: usize,
     unread: Vec<u8>,
     /// More has reached the machine since the last poll.
     has_unpolled: bool,
@@ -115,9 +115,10 @@ impl ClientSocket for Socket {
     fn read<'a>(
         &mut self,
         buffer: &'a mut Vec<u8>,
+        limit: usize,
         _: impl FnMut(Option<&str>),
     ) -> io::Result<&'a [u8]> {
-        *buffer = self.unread.drain(..self.unread.len().min(READ_BYTES)).collect();
+        *buffer = self.unread.drain(..self.unread.len().min(READ_BYTES).min(limit)).collect();
         self.count_call(buffer.len());
         if buffer.is_empty() && self.incoming == Incoming::Finished {
             self.incoming = Incoming::Ended;
@@ -165,12 +166,17 @@ pub struct Sockets {
 impl Sockets {
     pub fn new(node: usize) -> Sockets {
         let (wire, sent) = mpsc::channel();
-        let (clients, open, calls) = Default::default();
+        let (clients, (open, calls)) = (Clients::new(Duration::ZERO), Default::default());
         Sockets { node, clients, open, wire, sent, calls }
     }
 
     pub fn connections(&self) -> impl Iterator<Item = usize> {
         self.open.keys().copied()
+    }
+
+    /// Those whose next command waits for their user's share of work.
+    pub fn slowed(&self, gateway: &Gateway) -> impl Iterator<Item = usize> {
+        self.open.iter().filter(|(_, it)| gateway.is_slowed(it.client)).map(|it| *it.0)
     }
 
     pub fn handle(
@@ -183,6 +189,11 @@ impl Sockets {
     ) {
         if let Up::Connect(address, entrance) = up {
             let client = gateway.handle_connect(now, address, entrance);
+            if let Some(user) =
+                net.logins.get(&connection).or(net.plan.users.first().map(|it| &it.name))
+            {
+                gateway.handle_certificate(client, Some(user));
+            }
             self.accept(now, connection, client, Dice::new(net.dice.bits()));
         }
         let Some(&Polled { client, .. }) = self.open.get(&connection) else { return };
@@ -204,6 +215,24 @@ impl Sockets {
             Up::Connect(..) => {}
         }
         self.clients.handle_ready(now, gateway, client, |_| {});
+    }
+
+    pub fn collect(&mut self, side: &mut GatewaySide) -> Option<Post<Socket>> {
+        let mut post = Post::collect(side, &mut self.clients)?;
+        post.socket_mut().and_then(|(_, socket)| self.open.remove(&socket.connection));
+        Some(post)
+    }
+
+    pub fn deliver(&mut self, now: Duration, mut post: Post<Socket>, side: &mut GatewaySide) {
+        let client = post.socket_mut().map(|(client, socket)| {
+            (socket.wire, socket.calls) = (self.wire.clone(), self.calls.clone());
+            self.open.insert(socket.connection, Polled { client, is_full: socket.is_full });
+            client
+        });
+        post.deliver(now, side, &mut self.clients);
+        client
+            .into_iter()
+            .for_each(|it| self.clients.handle_ready(now, side.gateway_mut(), it, |_| {}));
     }
 
     /// Bytes have come for the connection, which the next poll will report.

@@ -129,13 +129,6 @@ impl Troubles {
         self.spans.values().flat_map(|it| it.last()).map(|it| it.end).max().unwrap_or_default()
     }
 
-    /// Whether most of these nodes were away for all of this time.
-    pub fn were_most_away(&self, nodes: &[usize], throughout: Span) -> bool {
-        let covers = |it: &Span| it.start <= throughout.start && throughout.end <= it.end;
-        let absences = nodes.iter().filter_map(|&it| self.spans.get(&Trouble::Away(it)));
-        2 * absences.filter(|it| it.iter().any(covers)).count() > nodes.len()
-    }
-
     pub fn was_away(&self, node: usize, during: Span) -> bool {
         Spells(self.spans.get(&Trouble::Away(node)).cloned().unwrap_or_default()).touch(during)
     }

@@ -2,7 +2,10 @@
 
 use cluster::ReadProof;
 use waybill_sim::bandwidth::Bandwidth;
-use waybill_sim::system::judge::overload::{check_goodput, check_recovery, check_unnoticed};
+use waybill_sim::jitter;
+use waybill_sim::system::judge::overload::{
+    RECOVERY, check_goodput, check_recovery, check_unnoticed,
+};
 use waybill_sim::system::load::{Command, Traffic};
 use waybill_sim::system::troubles::Span;
 use waybill_sim::system::{Capacity, Plan};
@@ -60,21 +63,21 @@ fn many_loaders_at_one_gateway_take_turns() {
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
     let plan = Plan { checkpoint_gap: millis(12_000), ..Plan::finite(2, 4) };
-    run_at_twice_the_load(plan, 0, |scene| scene.run(6500));
+    run_at_twice_the_load(plan, 0, |scene| scene.run(1500));
 }
 
 /// The replicas' checkpoints drift apart. Recovery is judged as soon as a majority has written none for 1.5 s.
 #[test]
 fn it_keeps_its_pace_too_with_a_checkpoint_every_five_seconds() {
-    run_at_twice_the_load(Plan::finite(2, 4), 1, |scene| {
-        let ended = scene.run(5000).start;
-        let mut free_since = scene.now();
+    let without_checkpoints = |scene: &mut Scene| {
+        let (began, mut free_since) = (scene.now(), scene.now());
         while scene.run(2).end < free_since + millis(1500) {
             free_since = if scene.saving(0) > 1 { scene.now() } else { free_since };
-            assert!(free_since < ended + millis(10_000), "the checkpoints take too long");
+            assert!(free_since < began + millis(4000), "the checkpoints take too long");
         }
-        free_since - millis(5000)..scene.now()
-    });
+        free_since..scene.now()
+    };
+    jitter::passes_all(|| run_at_twice_the_load(Plan::finite(2, 4), 1, without_checkpoints));
 }
 
 #[test]
@@ -114,6 +117,9 @@ fn is_hot(traffic: &Traffic) -> bool {
 /// Half of the gateways are the shard's own nodes. The disks can take about 280 pushes a second.
 /// The overload lasts for ten seconds, and then until so many of the shard's replicas are `saving` a checkpoint.
 fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> Span) {
+    // Of 10 kB each, in a second. And those that are under way if 140 a second take up to 200 ms.
+    const DISKFUL_OF_PUSHES: f64 = 300.0;
+    const USUAL_PUSHES: usize = 28;
     let mut scene = Scene::new(plan);
     let capacity = Capacity { disk_bytes_per_second: 3e6, ..Capacity::VM };
     (0..4).for_each(|node| scene.set_capacity(node, capacity));
@@ -138,13 +144,30 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> S
         assert!(spans[2].end < spans[2].start + millis(30_000), "no checkpoint has begun");
     }
     scene.load.scale_rate(|it| it.shard == 0, 1.0 / 1.9 / 2.2);
-    let after = recover(&mut scene);
+    // The pushes that wait in their connections take the disks about five seconds at their full speed, beside the new ones.
+    let (is_push, ended) =
+        (|it: &Traffic| it.shard == 0 && it.command == Command::Push, scene.now());
+    // A checkpoint has half of its disk. If a second replica begins one meanwhile, every majority has such a disk.
+    let (mut has_had_whole_disks, mut halved) = (false, millis(0));
+    while scene.load.unanswered(is_push) > USUAL_PUSHES {
+        assert!(scene.run(2).end < ended + millis(10_000), "the backlog stays");
+        has_had_whole_disks |= scene.saving(0) <= 1;
+        halved += millis(if has_had_whole_disks && scene.saving(0) > 1 { 2 } else { 0 });
+    }
+    let drain = scene.load.measure(&(ended..scene.now()), is_push);
+    let share = 1.0 - halved.div_duration_f64(scene.now() - ended) / 2.0;
+    assert!(drain.goodput >= 0.9 * share * DISKFUL_OF_PUSHES, "the disks could do more: {drain}");
+    while scene.now() < ended + RECOVERY {
+        scene.run(2);
+    }
+    let settled = recover(&mut scene);
+    let after = settled.start - RECOVERY..settled.end;
     scene.run(500);
 
     let (load, history) = (&scene.load, &scene.history);
     let pops = load.measure(&spans[2], is_hot);
     println!("{pops}; {} unclaimed", scene.unclaimed(0));
-    let pushes = load.measure(&spans[2], |it| it.shard == 0 && it.command == Command::Push);
+    let pushes = load.measure(&spans[2], is_push);
     assert!(pushes.goodput < 8.0 * 17.5 * 1.9 * 2.2 * 2.0 / 3.0, "it was not overloaded");
     assert!(pops.goodput >= pushes.goodput, "pushes have outrun pops");
     assert!(scene.unclaimed(0) <= pops.done() / 100);

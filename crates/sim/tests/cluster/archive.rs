@@ -3,7 +3,7 @@
 use waybill_sim::dice::Dice;
 use waybill_sim::system::{Crash, Plan, archiving};
 
-use super::script::{Script, millis, write};
+use super::script::{Script, millis, raw, write};
 
 /// One shard in four regions, with 200 keys of 1 KB.
 fn start(adjust: impl FnOnce(&mut Plan)) -> Script {
@@ -91,9 +91,16 @@ fn a_writer_that_copies_a_peer_archives_nothing_of_what_it_has_skipped() {
     assert!(script.transfers > 0);
 }
 
-/// Writes 200 KB in each second of an outage, with so many bytes of memory for the backlog. Returns how many gaps that leaves.
-fn gaps_after_an_outage(seconds: usize, memory: usize) -> usize {
-    let mut script = start(|plan| plan.retained_bytes = memory);
+/// Writes 200 KB in each second of an outage, with so many bytes of memory for the backlog. If `is_cramped`, the log's size
+/// leaves the spool no room. Returns how many gaps that leaves.
+fn gaps_after_an_outage(seconds: usize, memory: usize, is_cramped: bool) -> usize {
+    let mut script = start(|plan| {
+        plan.retained_bytes = memory;
+        if is_cramped {
+            plan.log_size = 1 << 30;
+        }
+    });
+    script.limit_disks(is_cramped.then_some(1 << 30));
     work(&mut script, 3);
     script.archive().unreachable_from = vec![0, 1, 2, 3];
     for _ in 0..seconds {
@@ -113,18 +120,17 @@ fn gaps_after_an_outage(seconds: usize, memory: usize) -> usize {
 
 #[test]
 fn a_store_that_stays_away_costs_bounded_memory_and_no_gap() {
-    assert_eq!(gaps_after_an_outage(15, 1 << 20), 0);
+    assert_eq!(gaps_after_an_outage(15, 1 << 20, false), 0);
 }
 
 #[test]
 fn a_full_spool_costs_one_gap_and_says_so() {
-    assert_eq!(gaps_after_an_outage(60, 300 << 10), 1);
+    assert_eq!(gaps_after_an_outage(60, 300 << 10, true), 1);
 }
 
 #[test]
-#[should_panic(expected = "the archive has a gap")]
-fn known_bug_a_store_that_stays_away_for_longer_than_the_spool_lasts_leaves_a_gap() {
-    assert_eq!(gaps_after_an_outage(60, 300 << 10), 0, "the archive has a gap");
+fn a_store_that_stays_away_leaves_no_gap_while_the_disks_have_room() {
+    assert_eq!(gaps_after_an_outage(60, 300 << 10, false), 0, "the archive has a gap");
 }
 
 #[test]
@@ -198,6 +204,60 @@ fn restarts_of_all_while_the_store_is_away_leave_no_write_out() {
     assert_restores(&mut script, &times);
 }
 
+/// Copies the disks while a write of one node is on none, and a write of another is on its own. Then starts the shard from
+/// that copy. Returns whether a restore to that start is refused. Otherwise it must have what the shard has.
+fn refuses_the_start_from_a_copy_amid_writes(unsaved_at: usize, saved_at: usize) -> bool {
+    let mut script = start(|plan| plan.sync_time = millis(1));
+    work(&mut script, 3);
+    script.stall_disk(unsaved_at, millis(30));
+    raw(&mut script, unsaved_at, "SET unsaved 1".into());
+    raw(&mut script, saved_at, "SET saved longer".into());
+    script.wait(15);
+    let copy = script.copy_shard(0);
+    script.wait(3000);
+    script.stop_shard(0);
+    script.put_in(copy);
+    script.start_shard(0);
+    script.wait_until_whole().unwrap();
+    script.wait(10_000);
+    let (_, replica) = script.replicas().next().unwrap();
+    let (live, started) = (replica.snapshot(), replica.timeline().unwrap());
+    let point = script.archive().catalog().point(started, live.tables.calendar());
+    let store = &script.archive().store;
+    match point.state(store, cluster::ShardId(0), replica::Level::OF_THIS_BUILD) {
+        Ok(restored) => {
+            let digest = |it: &replica::Snapshot| replica::transfer::digest(&it.keyspace, 0..16384);
+            assert_eq!(digest(&restored), digest(&live));
+            false
+        }
+        Err(archive::Error::Forked(_)) => true,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+/// Seed 473. The shard then has the later write without the earlier, which no part of the archived log gives.
+#[test]
+fn a_restore_through_old_disks_that_lacked_an_earlier_write_is_refused_and_not_wrong() {
+    let pairs = [(0, 3), (3, 0), (1, 2), (2, 1)];
+    let refused = pairs.map(|(a, b)| refuses_the_start_from_a_copy_amid_writes(a, b));
+    assert!(refused.contains(&true) && refused.contains(&false), "{refused:?}");
+}
+
+#[test]
+fn a_time_at_which_the_shard_was_down_has_the_state_before_it() {
+    let mut script = start(|_| {});
+    work(&mut script, 3);
+    fill(&mut script, 0..200);
+    let stopped = applied(&script);
+    script.stop_shard(0);
+    script.wait(20_000);
+    script.start_shard(0);
+    script.wait_until_whole().unwrap();
+    work(&mut script, 10);
+    script.judge_archive().unwrap();
+    assert_restores(&mut script, &[1000, 10_000, 19_000].map(|it| stopped + millis(it)));
+}
+
 #[test]
 fn pruning_keeps_what_a_link_builds_on_until_no_kept_time_needs_it() {
     let mut script =
@@ -259,7 +319,7 @@ fn an_outage_longer_than_the_kept_time_does_not_empty_the_archive() {
     script.wait(60_000);
     script.start_shard(0);
     script.wait(8000);
-    assert_eq!(stretches(&mut script), 2);
+    assert_eq!(stretches(&mut script), 1);
     assert!(script.archive().catalog().spans()[0].contains(before.from));
 }
 
@@ -353,5 +413,35 @@ fn a_replayed_log_is_cut_into_segments_too() {
         let Some((_, log)) = name.split_once("/log/") else { continue };
         let times = Vec::from_iter(log.split('_').map(|it| it.parse::<i64>().unwrap()));
         assert!(times[0] - times[1] < 10_000_000_000, "{name}");
+    }
+}
+
+/// The other shard's segment is named by its end, at which it needed no other.
+#[test]
+fn no_moment_is_offered_at_which_a_shard_that_never_archived_it_still_had_slots() {
+    [12_000, 17_000].into_iter().for_each(offers_only_whole_moments_after_a_drain_at);
+}
+
+fn offers_only_whole_moments_after_a_drain_at(time: u64) {
+    let mut plan = Plan::new(2, 4);
+    archiving::add_to(&mut plan, &mut Dice::new(1));
+    plan.backup = cluster::Backup { to: plan.backup.to.take(), ..Default::default() };
+    plan.store_failures = 0.0;
+    let mut script = Script::new(plan);
+    script.wait(time);
+    script.archive().unreachable_from = script.file().hosts(1).to_vec();
+    let slots = script.freshest(1).unwrap().owned_slots().clone();
+    super::script::raw(&mut script, 0, format!("WB.MOVE START 1 0 {slots}"));
+    assert!(script.run_until(millis(10_000), |it| it.freshest(1).unwrap().is_drained()).unwrap());
+    super::script::raw(&mut script, 0, "WB.MOVE CLOSE 1".into());
+    script.wait(25_000);
+    let (catalog, now) =
+        (script.archive().catalog(), script.freshest(0).unwrap().order().applied_time());
+    assert!(now.since(catalog.spans().last().unwrap().to) < millis(11_000));
+    for span in catalog.spans() {
+        let (point, store) =
+            (catalog.point(span.from, span.context.calendar), &script.archive().store);
+        let claims = point.shards().map(|it| (it, point.claims(store, it).unwrap()));
+        replica::Layout::new(claims.collect()).check_whole().unwrap();
     }
 }

@@ -16,7 +16,7 @@ use generate::Generator;
 
 #[path = "../../../keyspace/tests/support/generate.rs"]
 #[allow(dead_code, reason = "several test programs include this file")]
-mod generate;
+pub mod generate;
 
 /// Stands for a key's tag.
 const TAG: &str = "@";
@@ -168,7 +168,7 @@ impl Cluster {
 }
 
 /// Whether its reply and its effect depend on neither the time nor chance.
-fn is_repeatable(command: &Command) -> bool {
+pub fn is_repeatable(command: &Command) -> bool {
     let varies = [
         "ttl",
         "expiretime",

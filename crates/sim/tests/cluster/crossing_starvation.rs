@@ -1,5 +1,6 @@
 //! A steady stream of requests across shards starves no other request, and no other starves it.
 
+use waybill_sim::jitter;
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::ConnectionId;
 
@@ -94,6 +95,10 @@ fn a_pipeline_does_not_wait_for_the_notice_of_another_word() {
 /// Rails gives up after a second.
 #[test]
 fn writes_of_hot_cache_keys_are_answered_within_a_second() {
+    jitter::passes_all(write_hot_cache_keys);
+}
+
+fn write_hot_cache_keys() {
     let mut slow = Vec::new();
     let cache = cluster::Cache { keys: vec!["views/*".into()], databases: None };
     let mut script = Script::new(Plan { cache, ..Plan::new(4, 4) });

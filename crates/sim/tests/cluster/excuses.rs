@@ -146,7 +146,7 @@ fn a_node_that_restarts_while_a_region_is_down_is_excused_only_if_it_needs_that_
 fn nodes_that_restart_beside_a_dead_one_are_excused_only_if_too_few_others_run() {
     for (restarted, answer) in [(2, "TRYAGAIN"), (1, "nil")] {
         let mut script = Script::new(Plan::new(1, 5));
-        (0..=restarted).for_each(|node| script.crash(node, Crash::Kill));
+        (0..=restarted).for_each(|node| script.crash(node, Crash::PowerLoss));
         (1..=restarted).for_each(|node| script.start(node));
         script.wait(10_000);
         let (client, sent) = (script.client(1), script.now());
@@ -180,6 +180,34 @@ fn a_write_behind_one_that_has_waited_its_turn_gets_no_more_time_than_that() {
     assert!(flawed.is_excused_by(&[Everywhere], sent + millis(1000)));
     flawed.history.calls[first + 2].answer.as_mut().unwrap().0 += millis(400);
     assert!(!flawed.is_excused_by(&[Everywhere], sent + millis(1000)));
+}
+
+/// Seeds 400 and 526. The rival is younger, so only a fault lets it go first.
+#[test]
+fn in_a_fault_a_write_with_a_rival_has_its_time_from_its_last_attempt() {
+    let mut script = calm_script();
+    let (client, rival) = (script.client(0), script.client(1));
+    let first = script.send(client, vec![barrier()]).start;
+    script.wait(100);
+    script.send(rival, vec![barrier()]);
+    script.wait(3000);
+    let mut flawed = ended(script, "answer time");
+    let (sent, history) = (flawed.history.calls[first].sent, &mut flawed.history);
+    for (call, answered) in [(first, 2200), (first + 1, 1400)] {
+        let commands = [0, 1].map(|tag| format!("APPEND {{{tag}}}joint {call},"));
+        history.calls[call].ask = Ask::Transaction { guard: None, commands: commands.into() };
+        history.calls[call].answer =
+            Some((sent + millis(answered), Answer::Error("TRYAGAIN".into())));
+    }
+    let mut is_excused_after = |key: &str, time| {
+        flawed.history.attempts =
+            [(0, wire::fingerprint(key.as_bytes()), sent + millis(time))].into();
+        flawed.is_excused_by(&[Everywhere], sent + millis(1000))
+    };
+    assert!(!is_excused_after("{0}joint", 600) && !is_excused_after("{2}joint", 800));
+    assert!(is_excused_after("{0}joint", 800));
+    flawed.history.calls[first + 1].ask = write("APPEND {0}a never,");
+    assert!(!flawed.is_excused_by(&[Everywhere], sent + millis(1000)), "it has no rival");
 }
 
 #[test]

@@ -8,10 +8,10 @@ use waybill_sim::system::{Feature, Features};
 #[test]
 fn default_seeds_draw_each_feature_alone_and_with_each_other_and_all_at_once() {
     let draws = Vec::from_iter((0..1000).map(Features::draw));
-    assert!(draws.contains(&Features::NONE) && draws.contains(&Feature::all().collect()));
-    for first in Feature::all() {
+    assert!(draws.contains(&Features::NONE) && draws.contains(&Feature::drawn().collect()));
+    for first in Feature::drawn() {
         assert!(draws.contains(&[first].into()), "{first} is never alone");
-        for second in Feature::all() {
+        for second in Feature::drawn() {
             let both = draws.iter().filter(|it| it.contains(first) && it.contains(second)).count();
             assert!(both >= 100, "only {both} seeds have {first} and {second}");
         }
@@ -25,9 +25,9 @@ fn default_seeds_exercise_every_feature_and_break_no_promise() {
         let drawn = Features::draw(seed);
         adversary::run_with(seed, None, false, drawn).map(|(_, exercised)| (drawn, exercised))
     };
-    if let Err((seed, violation)) =
-        sweep(0..40, crate::threads(), run, |it| coverage.add(it.0, it.1))
-    {
+    // A few seeds take most of the time, so none of them should wait for a thread.
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    if let Err((seed, violation)) = sweep(0..40, threads, run, |it| coverage.add(it.0, it.1)) {
         panic!("seed {seed} ({:?}) breaks {violation}", Features::draw(seed));
     }
     assert_eq!(coverage.missed(), [], "\n{coverage}");

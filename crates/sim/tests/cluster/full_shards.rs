@@ -1,4 +1,4 @@
-//! Scripts on a shard that is full.
+//! Scripts and retries on a shard that is full.
 
 use waybill_sim::system::Plan;
 use waybill_sim::system::history::Ask;
@@ -29,4 +29,36 @@ fn a_script_under_once_that_met_a_full_shard_runs_when_there_is_room() {
     history.full.clear();
     let broken = judge_history(&history, script.plan()).unwrap_err();
     assert!(broken.detail.contains("its shard had room"), "{broken}");
+}
+
+/// Fills the shards with these numbers far beyond a limit, after a request whose first key is in shard 0.
+fn assert_only_a_retry_passes(plan: Plan, full: &[usize], value_bytes: usize) {
+    let mut script = Script::new(plan);
+    let (tags, client) = ([0, 1].map(|it| script.tag(it)), script.connect_raw(0));
+    let ask = |script: &mut Script, command: String| {
+        script.send_raw(client, &[command]);
+        script.hear(client, 1)[0].split(' ').next().unwrap().to_owned()
+    };
+    let ([a, b], value) = (&tags, "x".repeat(value_bytes));
+    let once = |id| format!("WB.ONCE {id} MSETNX {a}{id} {value} {b}{id} 2");
+    assert_eq!(ask(&mut script, once("old")), "1");
+    for &shard in full {
+        assert_eq!(ask(&mut script, format!("SETRANGE {}large 3000000 x", tags[shard])), "3000001");
+    }
+    script.wait(1000);
+    let replies = ["old", "new", "old"].map(|id| ask(&mut script, once(id)));
+    assert_eq!(replies, ["1", "OOM", "1"], "{full:?} are full, with {value_bytes} bytes");
+    assert_eq!(ask(&mut script, format!("EXISTS {a}new {b}new")), "0");
+}
+
+/// A large request is uploaded to its deciding shard before it takes holds.
+#[test]
+fn a_retry_across_shards_gets_its_first_reply_above_a_hard_limit() {
+    let database_caps = [(cluster::Database::ZERO, 1 << 20)].into();
+    let capped = Plan { database_caps, ..Plan::new(2, 4) };
+    for plan in [Plan { max_memory: 1 << 20, ..Plan::new(2, 4) }, capped] {
+        for (full, value_bytes) in [(&[0][..], 1), (&[1], 1), (&[0, 1], 1), (&[0], 200_000)] {
+            assert_only_a_retry_passes(plan.clone(), full, value_bytes);
+        }
+    }
 }

@@ -153,12 +153,20 @@ fn a_heal_is_hardly_felt_at_any_moment_where_links_can_just_carry_the_detours() 
     }
 }
 
-/// More than half of all moments show it, and any change of timing picks others.
+/// Gateways once took their whole windows from one queue to the next, and each copy filled the next link.
+#[test]
+fn a_heal_sets_off_no_chain_of_failovers_where_links_are_full() {
+    for cut_at in [1200, 1300] {
+        heal_on_full_links(20.0, cut_at, &[(Command::Pop, 1000), (Command::Get(20), 500)]);
+    }
+}
+
+/// Not every moment shows it, and any change of timing picks others.
 #[test]
 #[should_panic(expected = "the heal is felt by Pop")]
 fn known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull() {
     for cut_at in (1200..2400).step_by(100) {
-        heal_on_full_links(20.0, cut_at, &[(Command::Pop, 1000)]);
+        heal_on_full_links(17.0, cut_at, &[(Command::Pop, 1000)]);
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use waybill_sim::system::history::{Ask, Reads};
-use waybill_sim::system::{Capacity, Crash, Plan};
+use waybill_sim::system::{Capacity, Plan};
 
 use super::scene::Scene;
 use super::script::{Script, millis, write};
@@ -42,26 +42,6 @@ fn known_bug_a_shard_whose_replicas_were_all_suspended_is_slow_to_serve_again() 
         script.ask(client, write(command));
         let took = script.now() - woken;
         assert!(took < millis(3000), "it serves again only after {took:?}");
-    }
-}
-
-/// Seed 62000177. The one node that ran throughout makes up for the time that stood still, which then leaps.
-#[test]
-#[should_panic(expected = "calendar is")]
-fn known_bug_dates_run_ahead_if_half_of_the_nodes_are_suspended_as_another_restarts() {
-    for (gap, stall) in [100, 1500, 2500].into_iter().flat_map(|it| [(it, 0), (it, 515)]) {
-        let mut script = Script::new(Plan::new(4, 1));
-        script.skew(0, -4000);
-        script.wait(4000);
-        script.stall_disk(3, millis(stall));
-        (0..2).for_each(|node| script.suspend(node, millis(1180)));
-        script.skew(0, -4000);
-        script.wait(400);
-        script.crash(2, Crash::PowerLoss);
-        script.start(2);
-        script.wait(780 + gap);
-        (0..2).for_each(|node| script.suspend(node, millis(3500)));
-        script.wait(6000);
     }
 }
 

@@ -5,7 +5,7 @@ use replica::MovePhase;
 use waybill_sim::system::{Crash, Feature, Plan, Side};
 
 use super::hand_overs;
-use super::script::{Script, millis, raw, read, write};
+use super::script::{Script, millis, raw, write};
 
 fn listed(script: &Script, shard: usize) -> usize {
     script.freshest(shard).unwrap().stats().unclaimed
@@ -101,31 +101,6 @@ fn known_bug_a_scripts_push_to_a_unique_list_is_not_screened() {
     });
     assert_eq!(plain, "job");
     assert_ne!(scripted, "job job", "the job is queued twice");
-}
-
-/// Workers at two nodes leave before their jobs come. The first job is back before the second's node can report.
-#[test]
-#[should_panic(expected = "they have changed places")]
-fn known_bug_undelivered_jobs_go_back_out_of_order_if_a_cut_parts_their_reports() {
-    let [together, parted] = [false, true].map(|is_cut| {
-        let mut script = Script::new(Plan::new(1, 3));
-        let [second, first, producer] = [0, 1, 2].map(|node| script.client(node));
-        (1..=3).for_each(|job| _ = script.ask(producer, write(format!("RPUSH {{0}}q i{job}"))));
-        script.send(first, vec![write("BLPOP {0}q {0}1 5")]);
-        script.wait(20);
-        script.hang_up(first, true);
-        script.send(second, vec![write("BLPOP {0}q {0}2 5")]);
-        script.wait(20);
-        script.hang_up(second, true);
-        script.wait(40);
-        is_cut.then(|| script.cut_off(0));
-        script.wait(9000);
-        script.heal();
-        script.wait(6000);
-        script.ask(producer, read("LRANGE {0}q 0 -1"))
-    });
-    assert_eq!(together, "[i1 i2 i3]");
-    assert_ne!(parted, "[i2 i1 i3]", "they have changed places");
 }
 
 /// A stream remembers an id for 100 s, and the retry comes after 30.

@@ -121,8 +121,14 @@ fn known_bug_cluster_clients_lose_a_slot_with_the_nodes_of_three_consecutive_sha
 }
 
 #[test]
-#[should_panic(expected = "writes fail, and no node is down")]
 fn known_bug_writes_fail_under_heavy_jitter_and_loss() {
+    waybill_sim::jitter::fails_some(
+        "writes fail, and no node is down",
+        write_under_heavy_jitter_and_loss,
+    );
+}
+
+fn write_under_heavy_jitter_and_loss() {
     let [steady, jittery] = [0, 300].map(|jitter| {
         let (features, jitter) = ([Feature::Packets].into(), millis(jitter));
         let mut scene = Scene::new(Plan { features, jitter, ..Plan::finite(1, 4) });
@@ -145,8 +151,7 @@ fn with_spares(regions: usize) -> (Script, usize) {
 }
 
 #[test]
-#[should_panic(expected = "it keeps its seat")]
-fn known_bug_a_node_whose_disk_hangs_is_not_replaced() {
+fn a_node_whose_disk_hangs_is_replaced_as_a_dead_one_is() {
     let faults: [fn(&mut Script); 2] = [|it| it.destroy(1), |it| it.stall_disk(1, millis(600_000))];
     let [dead, hung] = faults.map(|fault| {
         let (mut script, spare) = with_spares(4);
@@ -215,17 +220,21 @@ fn known_bug_a_huge_mset_across_shards_fails_on_busy_machines() {
 #[test]
 #[should_panic(expected = "the jumps ended seconds ago")]
 fn known_bug_writes_are_refused_long_after_one_regions_clocks_have_kept_jumping() {
-    let [once, often] = [1, 40].map(|jumps| {
-        let mut script = Script::new(Plan::new(2, 3));
-        for _ in 0..jumps {
-            [0, 3].into_iter().for_each(|node| script.jump_both(node, millis(200)));
-            script.wait(100);
-        }
-        script.wait(4000);
-        script.call_at(1, "RPUSH q job")
-    });
-    assert_eq!(once, "1");
-    assert!(!is_refusal(&often), "the jumps ended seconds ago: {often}");
+    // It does not show from every start.
+    for delay in (0..112).step_by(7) {
+        let [once, often] = [1, 40].map(|jumps| {
+            let mut script = Script::new(Plan::new(2, 3));
+            script.wait(delay);
+            for _ in 0..jumps {
+                [0, 3].into_iter().for_each(|node| script.jump_both(node, millis(200)));
+                script.wait(100);
+            }
+            script.wait(4000);
+            script.call_at(1, "RPUSH q job")
+        });
+        assert_eq!(once, "1");
+        assert!(!is_refusal(&often), "the jumps ended seconds ago: {often}");
+    }
 }
 
 /// The replicas are slow, so that 400 scans take them over a second.
@@ -251,8 +260,7 @@ fn known_bug_a_transaction_that_holds_its_shard_for_long_fails_other_clients() {
 
 /// A cluster of one shard moves a slot to a second, while node 0 is cut off. That node gets a write before or after.
 #[test]
-#[should_panic(expected = "it was planned for one shard")]
-fn known_bug_a_large_write_that_is_held_through_the_first_move_gets_crossslot() {
+fn a_large_write_that_is_held_through_the_first_move_is_applied() {
     let [small, later, held] =
         [(1, true), (1 << 20, false), (1 << 20, true)].map(|(bytes, is_held)| {
             let plan = Plan { upload_sizes: Default::default(), ..old_disks::plan(1) };

@@ -225,6 +225,27 @@ fn a_request_across_shards_has_time_for_a_hand_over_and_then_a_notice() -> Verdi
     Ok(())
 }
 
+/// It has no rival, so its hand-over, its notice and its holds must not each give it another second.
+#[test]
+fn a_request_across_shards_that_cannot_commit_after_a_hand_over_is_answered_in_time() -> Verdict {
+    for stalled_after in [400, 700, 1000].map(Duration::from_millis) {
+        let (mut world, tag) = found(plan())?;
+        let other = world.plan().tags(0).nth(1).unwrap();
+        let line = world.connect_raw(0);
+        start(&mut world, &tag);
+        approach_give(&mut world, Duration::ZERO)?;
+        (0..4).for_each(|node| world.delay_requests(node, SECOND / 8));
+        let sent = world.now();
+        world.send_raw(line, &[format!("MSET {tag}new 1 {other}new 1")]);
+        world.run_for(stalled_after)?;
+        (1..4).for_each(|node| world.pause(node, 0, 5 * SECOND));
+        world.run_for(4 * SECOND)?;
+        let (at, reply) = world.take_raw(line).remove(0);
+        assert!(at - sent <= SECOND * 3 / 2, "{reply:?} after {:?}", at - sent);
+    }
+    Ok(())
+}
+
 /// Seed 4001044. Writes were stamped at the clock's upper bound, far above the order's own clock, by
 /// which the driver timed *give*. So each was ordered after its warning had lapsed.
 #[test]

@@ -1,8 +1,8 @@
 //! What stock subscribers and client-side caches need in order to get through cuts, moves and restarts.
 
 use gateway::Entrance;
-use waybill_sim::system::Crash;
 use waybill_sim::system::history::ConnectionId;
+use waybill_sim::system::{Crash, Side};
 
 use super::events::plan;
 use super::script::{Script, millis};
@@ -81,8 +81,7 @@ fn subscribe_at_both_masters(script: &mut Script) -> (String, [ConnectionId; 2])
 }
 
 #[test]
-#[should_panic(expected = "it is repeated")]
-fn known_bug_a_notification_is_repeated_by_a_master_that_takes_a_running_home_for_absent() {
+fn a_notification_is_not_repeated_by_a_master_that_takes_a_running_home_for_absent() {
     let mut script = Script::new(plan());
     let (key, lines) = subscribe_at_both_masters(&mut script);
     script.cut(0, 3);
@@ -90,13 +89,112 @@ fn known_bug_a_notification_is_repeated_by_a_master_that_takes_a_running_home_fo
     script.wait(4000);
     assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
     let heard = lines.map(|line| script.heard_within(line, 3000)).concat();
-    assert!(heard.len() <= 1, "it is repeated");
+    assert_eq!(heard.len(), 1, "{heard:?}");
+    assert!(!script.is_open(lines[1]), "one that hears only the home must learn that it missed it");
 }
 
-/// A stand-in cannot know which events the home had yet to send.
 #[test]
-#[should_panic(expected = "it is missed")]
-fn known_bug_a_notification_is_missed_if_its_home_dies_before_it_has_sent_it() {
+fn a_stand_in_disconnects_its_listeners_once_the_home_has_taken_their_events_back() {
+    let mut script = Script::new(plan());
+    script.wait(4000);
+    script.call_at(1, "CONFIG SET notify-keyspace-events E$");
+    let key = script.tag(1);
+    script.cut(0, 3);
+    script.cut(3, 0);
+    script.wait(4000);
+    let [first, second] = [0, 3].map(|it| script.master(it, &["SUBSCRIBE __keyevent@0__:set"]));
+    assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
+    assert_eq!(script.heard_within(second, 1000).len(), 1);
+    assert!(script.heard_within(first, 1).is_empty() && !script.is_open(first));
+}
+
+/// The first shard decides, and publishes the events of the second's key.
+#[test]
+fn a_guests_notification_comes_from_the_master_that_its_own_shard_has_named() {
+    for is_home_dead in [false, true] {
+        let mut script = Script::new(plan());
+        let (key, lines) = subscribe_at_both_masters(&mut script);
+        let other = script.tag(0);
+        let writer = script.connect_raw(1);
+        let write = |script: &mut Script| {
+            let transaction =
+                ["MULTI", &format!("RPUSH {other} 1"), &format!("SET {key} 1"), "EXEC"];
+            assert!(transaction.map(|it| script.call(writer, it))[3].ends_with(" OK"));
+            lines.map(|line| script.heard_within(line, 1000).len())
+        };
+        assert_eq!(write(&mut script), [0, 1]);
+        if is_home_dead {
+            script.crash(3, Crash::Kill);
+        } else {
+            script.cut(0, 3);
+            script.cut(3, 0);
+        }
+        script.wait(4000);
+        let heard = write(&mut script);
+        assert_eq!(heard.iter().sum::<usize>(), 1, "{heard:?}, dead: {is_home_dead}");
+    }
+}
+
+#[test]
+fn each_notification_comes_once_while_its_home_stops() {
+    let mut script = Script::new(plan());
+    let (tag, lines) = subscribe_at_both_masters(&mut script);
+    let writer = script.connect_raw(1);
+    let keys = Vec::from_iter((100..300).map(|it| format!("{tag}{it}")));
+    for (index, key) in keys.iter().enumerate() {
+        if index == 30 {
+            script.leave(3);
+        }
+        script.send_raw(writer, &[format!("SET {key} 1")]);
+        script.wait(10);
+    }
+    let mut heard = lines.map(|line| script.heard_within(line, 2000)).concat();
+    heard.sort();
+    assert_eq!(
+        heard,
+        Vec::from_iter(keys.iter().map(|it| format!("message __keyevent@0__:set {it}")))
+    );
+    assert_eq!(lines.map(|it| script.is_open(it)), [true, false]);
+}
+
+#[test]
+fn each_notification_comes_once_while_its_home_returns() {
+    let mut script = Script::new(plan());
+    let (tag, [stand_in, _]) = subscribe_at_both_masters(&mut script);
+    script.crash(3, Crash::Kill);
+    script.wait(3000);
+    script.start(3);
+    let [writer, home] = [script.connect_raw(1), script.connect_raw_at(3, Entrance::Cluster)];
+    script.send_raw(home, &["SUBSCRIBE __keyevent@0__:set".into()]);
+    let keys = Vec::from_iter((100..700).map(|it| format!("{tag}{it}")));
+    for key in &keys {
+        script.send_raw(writer, &[format!("SET {key} 1")]);
+        script.wait(10);
+    }
+    let mut heard = [stand_in, home].map(|line| script.payloads(line, 2000)).concat();
+    heard.retain(|it| it.starts_with(&tag));
+    assert_eq!(heard, keys);
+    assert_eq!([stand_in, home].map(|it| script.is_open(it)), [false, true]);
+}
+
+#[test]
+fn a_home_whose_replica_is_absent_leaves_the_notifications_to_its_stand_in() {
+    let mut script = Script::new(plan());
+    let (key, [stand_in, early]) = subscribe_at_both_masters(&mut script);
+    script.stall_thread(3, Side::Replicas, millis(20_000));
+    script.wait(4000);
+    assert_eq!(script.call_at(1, &format!("SET {key} 1")), "OK");
+    assert_eq!([stand_in, early].map(|it| script.heard_within(it, 1000).len()), [1, 0]);
+    assert!(!script.is_open(early));
+    let late = script.master(3, &["SUBSCRIBE __keyevent@0__:set"]);
+    assert_eq!(script.call_at(1, &format!("SET {key} 2")), "OK");
+    assert_eq!([stand_in, late].map(|it| script.heard_within(it, 1000).len()), [1, 0]);
+    assert!(script.is_open(stand_in) && script.is_open(late));
+}
+
+/// A stand-in cannot know which events the home had yet to send. That connection breaks, as it does in Redis Cluster.
+#[test]
+fn limit_a_notification_dies_with_the_home_that_had_yet_to_send_it() {
     let mut script = Script::new(plan());
     let (key, lines) = subscribe_at_both_masters(&mut script);
     assert_eq!(script.call_at(1, &format!("SET {key} 0")), "OK");
@@ -109,7 +207,7 @@ fn known_bug_a_notification_is_missed_if_its_home_dies_before_it_has_sent_it() {
     script.wait(300);
     script.crash(3, Crash::PowerLoss);
     let heard = lines.map(|line| script.heard_within(line, 5000)).concat();
-    assert!(heard.iter().any(|it| it.ends_with(&key)), "it is missed");
+    assert!(!heard.iter().any(|it| it.ends_with(&key)), "{heard:?}");
 }
 
 #[test]

@@ -51,6 +51,38 @@ fn a_long_write_only_delays_the_others_though_replicas_differ_in_speed() {
     }
 }
 
+/// Whether a script of about 100 ms in the first shard closes a lane of a second shard on these nodes.
+fn closes_a_lane_of(hosts: [usize; 3]) -> bool {
+    let plan = Plan { spare_shards: 1, spare_nodes: 3, distance: 0.1, ..Plan::finite(1, 3) };
+    let mut scene = Scene::new(plan);
+    let tag = scene.tag(0);
+    scene.add_shard(hosts.into());
+    (0..3).for_each(|node| assert!(scene.reload(node)));
+    for node in hosts.into_iter().filter(|&it| it >= 3) {
+        scene.install_file(node);
+        scene.start(node);
+    }
+    scene.run(3000);
+    let (writer, caller) = (scene.connect_raw(0), scene.connect_raw(0));
+    let slot = scene.plan().slot_of("busy");
+    scene.send_raw(writer, &[format!("WB.MOVE START 0 1 {slot}")]);
+    scene.run(10_000);
+    scene.send_raw(writer, &["SET busy 1".into()]);
+    scene.run(200);
+    scene.send_raw(caller, &[format!("EVAL for\ti=1,2e7\tdo\tend\treturn(7) 1 {tag}")]);
+    let during = scene.run(1000);
+    assert_eq!(scene.take_raw(caller)[0].1, Reply::Integer(7));
+    assert!(scene.take_raw(writer).iter().all(|it| it.1 == Reply::OK));
+    check_lanes_stay_open(&scene.history, &during).is_err()
+}
+
+/// Nothing tells that a script is long until it has run. Until then, the other replicas see what they see of a pause.
+#[test]
+fn limit_a_long_write_closes_the_lane_of_a_shard_that_shares_only_some_of_its_nodes() {
+    assert!(closes_a_lane_of([3, 4, 2]));
+    assert!(!closes_a_lane_of([0, 1, 2]) && !closes_a_lane_of([3, 4, 5]));
+}
+
 #[test]
 fn endless_scripts_with_new_arguments_are_refused_and_delay_nobody_after_the_first() {
     let mut scene = Scene::new(Plan::finite(1, 4));

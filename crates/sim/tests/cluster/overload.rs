@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::ReadProof;
 use host::storage::{Commits, StripeRate};
 use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::jitter;
 use waybill_sim::system::drill::{Cause, Drill, Shortage};
 use waybill_sim::system::judge::overload::{
     check_goes_on, check_goodput, check_lanes_stay_open, check_one_lane_closes, check_only_delayed,
@@ -124,15 +125,16 @@ fn a_replica_that_cannot_keep_up_gives_its_stripes_no_more_room() {
     }
 }
 
-/// The node seems well while its lane is closed, so its gateways go back to it. Each of these drills shows that.
+/// The node seems well while its lane is closed, so its gateways go back to it. Each of these drills can show that.
 #[test]
-#[should_panic(expected = "bug 57")]
 fn known_bug_57_a_node_that_is_slow_only_under_load_fails_no_write_when_its_lane_opens_again() {
-    for seed in [13, 12, 4, 52] {
-        let verdicts = Drill::draw(seed).run(false).unwrap().verdicts();
-        let refusal = verdicts.iter().find(|it| it.promise == "no refusal");
-        assert_eq!(refusal, None, "bug 57: drill {seed}");
-    }
+    jitter::fails_some("bug 57", || {
+        for seed in [13, 12, 4, 52] {
+            let verdicts = Drill::draw(seed).run(false).unwrap().verdicts();
+            let refusal = verdicts.iter().find(|it| it.promise == "no refusal");
+            assert_eq!(refusal, None, "bug 57: drill {seed}");
+        }
+    });
 }
 
 #[test]

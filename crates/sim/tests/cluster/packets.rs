@@ -1,6 +1,7 @@
 //! A hot queue in four regions, over the transport, while its packets are lost or blocked.
 
 use waybill_sim::bandwidth::Bandwidth;
+use waybill_sim::jitter;
 use waybill_sim::route::Conditions;
 use waybill_sim::system::load::{Command, Measure, Traffic};
 use waybill_sim::system::{Capacity, Feature, Plan};
@@ -87,17 +88,22 @@ fn heartbeats_leave_room_for_writes_on_narrow_links() {
 
 /// What was sent before a queue showed is late on every connection at once.
 #[test]
-#[should_panic(expected = "bug 46")]
 fn known_bug_46_what_narrow_links_cannot_carry_is_refused_and_not_left_unknown() {
-    for kilobytes in [500, 400, 300] {
-        let calls = hot_queue_on_links_of(kilobytes);
-        assert!(calls.unknown == 0, "bug 46 at {kilobytes} kB/s: {calls}");
-    }
+    jitter::fails_some("bug 46", || {
+        for kilobytes in [500, 400, 300] {
+            let calls = hot_queue_on_links_of(kilobytes);
+            assert!(calls.unknown == 0, "bug 46 at {kilobytes} kB/s: {calls}");
+        }
+    });
 }
 
 /// Heartbeats and parity once refilled each queue as soon as it had drained.
 #[test]
 fn a_few_small_writes_fit_links_that_short_ticks_would_overfill() {
+    jitter::passes_all(write_a_little_on_narrow_links);
+}
+
+fn write_a_little_on_narrow_links() {
     for kilobytes in [200, 150, 100] {
         let link = Bandwidth { bytes_per_second: kilobytes * 1000, ..Bandwidth::UNLIMITED };
         let mut scene = Scene::new(Plan { bandwidths: vec![Some(link); 4], ..unscaled() });
@@ -105,6 +111,7 @@ fn a_few_small_writes_fit_links_that_short_ticks_would_overfill() {
         let span = scene.run(8000);
         scene.finish_load();
         let calls = scene.load.measure(&span, |_| true);
+        println!("at {kilobytes} kB/s: {calls}");
         assert!(calls.failed() == 0, "at {kilobytes} kB/s: {calls}");
     }
 }

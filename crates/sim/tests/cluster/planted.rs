@@ -5,7 +5,9 @@ use std::time::Duration;
 use replica::{Step, StepKind};
 use waybill_sim::system::history::{Answer, Ask, Clocks, Reads, Subscription, TopicKind};
 use waybill_sim::system::judge::judge_history;
+use waybill_sim::system::teams::user;
 use waybill_sim::system::troubles::Trouble;
+use waybill_sim::system::workload::bookers::{Job, JobAsk, JobCall};
 use waybill_sim::system::{History, Plan};
 
 use super::script::{Script, barrier, millis, read, write};
@@ -516,10 +518,10 @@ fn an_oom_that_only_follows_another_excuses_no_third() {
 }
 
 #[test]
-fn only_a_subscription_that_is_older_than_an_outage_may_end_with_its_connection() {
+fn only_a_subscription_that_is_ending_in_an_outage_may_end_with_its_connection() {
     let (sound, plan) = sound_history();
     let down = sound.calls.last().unwrap().answered() + millis(1000);
-    let dropped = |sent| {
+    let dropped = |(sent, end_sent)| {
         let mut history = sound.clone();
         history.has_faults = true;
         (3..5).for_each(|node| history.troubles.note(Trouble::Away(node), down..Duration::MAX));
@@ -531,7 +533,7 @@ fn only_a_subscription_that_is_older_than_an_outage_may_end_with_its_connection(
             topic: "news".into(),
             sent,
             begun: Some(sent + millis(200)),
-            end_sent: Some(down + millis(5000)),
+            end_sent,
             ended: None,
             received: Vec::new(),
             missed: Vec::new(),
@@ -539,7 +541,10 @@ fn only_a_subscription_that_is_older_than_an_outage_may_end_with_its_connection(
         history.connections.push(line);
         judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
     };
-    assert_eq!([down - millis(500), down + millis(4000)].map(dropped), [Ok(()), Err("no errors")]);
+    for sent in [down - millis(500), down + millis(4000)] {
+        let ends = [(sent, Some(down + millis(5000))), (sent, None)];
+        assert_eq!(ends.map(dropped), [Ok(()), Err("no errors")]);
+    }
 }
 
 #[test]
@@ -565,4 +570,87 @@ fn a_held_once_may_not_be_left_unknown_before_its_hold_is_over() {
         })
     };
     assert_eq!([held(0), held(60_000)], [Ok(()), Err("holding")]);
+}
+
+/// Cluster seed 1031 with `--whole-jobs`. The holder's slots visit the decider, from the decision's envelope to the next.
+#[test]
+fn a_decision_may_have_guests_only_until_the_step_that_takes_their_slot() {
+    let plan = Plan::new(2, 3);
+    let mut script = Script::new(plan.clone());
+    let client = script.client(0);
+    assert_eq!(script.ask(client, write("MSET {0}joint 1, {2}joint 2,")), "OK");
+    script.wind_down().unwrap();
+    let judge = |is_taken_first: bool| {
+        let mut history = script.history.clone();
+        let decision = steps(&mut history, 0).into_iter().find(|it| holds(it, "MSET"));
+        let stamp = decision.unwrap().stamp;
+        let [own, lent] = [0, 1].map(|it| cluster::founding_slots(cluster::ShardId(it), 2));
+        let changes = [
+            (1, stamp.previous(), Default::default()),
+            (0, stamp, own.union(&lent)),
+            (0, stamp.next(), own),
+            (1, stamp.next().next(), lent),
+        ];
+        for (shard, stamp, slots) in changes {
+            let steps = history.trails[shard].entry(stamp).or_default();
+            let step = Step { stamp, op: Default::default(), kind: StepKind::Owns(slots) };
+            steps.insert(if is_taken_first { 0 } else { steps.len() }, step);
+        }
+        judge_history(&history, &plan).map(drop).map_err(|it| it.promise)
+    };
+    assert_eq!([false, true].map(judge), [Ok(()), Err("one owner")]);
+}
+
+#[test]
+fn a_jobs_own_enqueue_is_no_rival_of_its_booking() {
+    let (sound, plan) = sound_history();
+    let is_named = |earlier: JobAsk| {
+        let call = |connection, ask, sent, answer| JobCall {
+            connection,
+            ask,
+            allows_stale_reads: false,
+            is_audit: false,
+            sent: millis(sent),
+            answer: Some((millis(sent + 100), answer)),
+        };
+        let bookings = vec![
+            call(0, earlier, 1000, Answer::Number(1)),
+            call(1, JobAsk::Book(Job(3)), 1200, Answer::Error("TRYAGAIN".into())),
+            call(1, JobAsk::Take, 1200, Answer::Nil),
+        ];
+        let history = History { bookings, calm_until: Duration::MAX, ..sound.clone() };
+        judge_history(&history, &plan).is_err_and(|it| it.promise == "errors")
+    };
+    assert_eq!([JobAsk::Enqueue(Job(3)), JobAsk::Poke(Job(3))].map(is_named), [true, false]);
+}
+
+/// Judges a pipeline of reads under a tight share, which are answered after so many milliseconds.
+fn judge_share(hold: u64, times: &[u64], slowed_for: u64) -> Result<(), &'static str> {
+    let mut script = Script::new(Plan::new(1, 3));
+    script.wait(10_000);
+    let client = script.client(0);
+    let calls = script.send(client, vec![read("GET {0}a"); times.len()]);
+    script.wait(5000);
+    script.wind_down().unwrap();
+    let (mut history, sent) = (script.history.clone(), script.history.calls[calls.start].sent);
+    (history.has_faults, history.calm_until) = (true, Duration::ZERO);
+    history.connections[client].hold = millis(hold);
+    history.slowed.insert((client, sent + millis(slowed_for)));
+    for (call, &time) in calls.zip(times) {
+        history.calls[call].answer.as_mut().unwrap().0 = sent + millis(time);
+    }
+    let plan = Plan { users: vec![user("team", Some(1.0))], ..script.plan().clone() };
+    let verdict = judge_history(&history, &plan).map(drop).map_err(|it| it.promise);
+    // No seed has a tight share in calm weather.
+    verdict.or_else(|it| if it == "calm answer time" { Ok(()) } else { Err(it) })
+}
+
+/// Cluster seeds 78000011 and 78000019 with `--teams`.
+#[test]
+fn a_tight_share_excuses_only_the_wait_for_it() {
+    assert_eq!(judge_share(0, &[1200, 2400], 1100), Ok(()));
+    assert_eq!(judge_share(0, &[1200, 2400], 0), Err("service after a heal"));
+    assert_eq!(judge_share(60_000, &[3000], 2900), Ok(()));
+    assert_eq!(judge_share(60_000, &[3000], 1000), Err("answer time"));
+    assert_eq!(judge_share(0, &[3000], 2900), Err("answer time"));
 }

@@ -7,7 +7,7 @@ use waybill_sim::system::load::{Command, Measure, Span, Traffic};
 use waybill_sim::system::{Capacity, Plan, World};
 
 use super::scene::Scene;
-use super::script::millis;
+use super::script::{Script, millis, read};
 
 fn reads_run(world: &World) -> u64 {
     world.replicas().map(|(_, replica)| replica.effort().reads).sum()
@@ -194,4 +194,23 @@ fn no_pop_fails_or_falls_behind_however_many_reads_and_writes_its_gateway_is_off
     check_goodput(&scene.load, is_pop, &spans).unwrap();
     check_goodput(&scene.load, |_| true, &spans).unwrap();
     scene.end();
+}
+
+/// Cluster seed 254. Now and then a read arrives in four pieces, and the next comes before any witness has answered.
+#[test]
+fn a_read_that_comes_in_pieces_does_not_wait_for_the_stream_behind_it() {
+    let mut script = Script::new(Plan::new(2, 3));
+    let (node, witness) = (script.plan().host(1, 0), script.plan().host(0, 0));
+    let (client, tag) = (script.client(node), script.tag(1));
+    script.delay_requests(witness, millis(10));
+    let first = script.history.calls.len();
+    for _ in 0..400 {
+        script.send(client, vec![read(format!("GET {tag}a"))]);
+        script.wait(5);
+    }
+    let calls = first..script.history.calls.len();
+    script.finish(calls.clone());
+    let slowest = script.history.calls[calls].iter().map(|it| it.answered() - it.sent).max();
+    assert!(slowest < Some(millis(50)), "{slowest:?}");
+    script.end();
 }

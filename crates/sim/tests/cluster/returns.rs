@@ -85,7 +85,7 @@ fn reads_in_every_region_keep_their_promises_meanwhile() {
 fn returned(history: &mut History) -> &mut Vec<(Bytes, Option<std::time::Duration>)> {
     let steps = history.trails[0].values_mut().flatten();
     let mut all = steps.filter_map(|it| match &mut it.kind {
-        StepKind::Returned(_, items) => Some(items),
+        StepKind::Returned(_, items, _) => Some(items),
         _ => None,
     });
     all.find(|it| !it.is_empty()).unwrap()
@@ -235,4 +235,32 @@ fn a_job_that_goes_back_undoes_no_later_change_of_the_ttl() {
         assert_eq!(script.ask(producer, write("RPUSH {0}q i4")), "3", "{change}");
         assert_eq!(script.end().returned, 1);
     }
+}
+
+/// Workers at two nodes leave before their jobs come. With a cut, one job is back before the other's node can report.
+fn queue_after_two_workers_leave(cut_off: Option<usize>) -> String {
+    let mut script = Script::new(Plan::new(1, 3));
+    let [second, first, producer] = [0, 1, 2].map(|node| script.client(node));
+    (1..=3).for_each(|job| _ = script.ask(producer, write(format!("RPUSH {{0}}q i{job}"))));
+    script.send(first, vec![write("BLPOP {0}q {0}1 5")]);
+    script.wait(20);
+    script.hang_up(first, true);
+    script.send(second, vec![write("BLPOP {0}q {0}2 5")]);
+    script.wait(20);
+    script.hang_up(second, true);
+    script.wait(40);
+    cut_off.inspect(|&node| script.cut_off(node));
+    script.wait(9000);
+    script.heal();
+    script.wait(6000);
+    script.ask(producer, read("LRANGE {0}q 0 -1"))
+}
+
+#[test]
+fn they_go_back_in_order_though_a_cut_parts_their_reports() {
+    waybill_sim::jitter::passes_all(|| {
+        for cut_off in [None, Some(0), Some(1)] {
+            assert_eq!(queue_after_two_workers_leave(cut_off), "[i1 i2 i3]", "{cut_off:?}");
+        }
+    });
 }

@@ -16,6 +16,17 @@ fn run(seeds: Range<u64>, weather: Weather) -> Tally {
     total
 }
 
+/// Runs seeds that have just these features, and demands that the first has had some effect.
+pub fn run_with<const N: usize>(seeds: Range<u64>, features: [Feature; N]) {
+    let mut exercised = Features::NONE;
+    let run = |seed| adversary::run_with(seed, None, false, features.into());
+    let note = |(_, it): (Tally, Features)| exercised = exercised | it;
+    if let Err((seed, violation)) = sweep(seeds, crate::threads(), run, note) {
+        panic!("seed {seed} with {features:?} breaks {violation}");
+    }
+    assert!(exercised.contains(features[0]));
+}
+
 #[test]
 fn a_calm_cluster_answers_everything() {
     let tally = run(0..10, Weather::Calm);

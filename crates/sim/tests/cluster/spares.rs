@@ -3,8 +3,11 @@
 use std::ops::Range;
 
 use host::seats::{Hindrance, Rule};
+use host::storage::STUCK_AFTER;
 use replica::Level;
 use waybill_sim::Violation;
+#[cfg(feature = "mutations")]
+use waybill_sim::jitter;
 use waybill_sim::system::history::Ask;
 use waybill_sim::system::{Crash, Plan, Verdict, World};
 
@@ -58,18 +61,19 @@ fn play(plan: Plan, scene: fn(&mut Script) -> Verdict) {
     script.end();
 }
 
-/// The scene passes, and without the rule it fails with these words.
+/// The scene passes, and without the rule it fails with these words under some jitter.
 #[cfg_attr(not(feature = "mutations"), expect(unused_variables))]
-fn needs<R: 'static>(rule: R, words: &str, plan: Plan, scene: fn(&mut Script) -> Verdict) {
+fn needs<R: Copy + 'static>(rule: R, words: &str, plan: Plan, scene: fn(&mut Script) -> Verdict) {
     play(plan.clone(), scene);
     #[cfg(feature = "mutations")]
-    {
-        let mut script = Script::new(plan);
+    jitter::fails_some(words, || {
+        let mut script = Script::new(plan.clone());
         switch::take_out([rule]);
-        let broken = scene(&mut script).expect_err("the rule is not missed").to_string();
+        let verdict = scene(&mut script);
         switch::take_out::<R>([]);
-        assert!(broken.contains(words), "{broken}");
-    }
+        drop(script);
+        verdict.unwrap_or_else(|broken| panic!("{broken}"));
+    });
 }
 
 #[test]
@@ -92,6 +96,46 @@ fn a_spare_takes_a_dead_nodes_seat_and_that_node_returns_as_a_spare() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_spare_takes_the_seat_of_a_node_whose_disk_hangs() {
+    play(plan(2, 1), |script| {
+        let [spare] = spares(script);
+        script.stall_disk(SEAT, STUCK_AFTER + millis(15_000));
+        push(script, 0..30);
+        script.run_for(STUCK_AFTER - millis(3000))?;
+        expect(!is_taking(spare)(script), "a short hang costs it the seat")?;
+        await_holder(script, SEAT, spare)?;
+        // A simulated stall is the seat's, so the new holder has to wait for its end.
+        script.run_for(millis(15_000))?;
+        script.crash(2, Crash::PowerLoss);
+        script.run_for(millis(1500))?;
+        push(script, 30..40);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_keeps_its_seat_if_its_disk_recovers_during_the_copy() {
+    play(plan(1, 1), |script| {
+        let [spare] = spares(script);
+        script.set_copy_time(10_000);
+        script.stall_disk(SEAT, STUCK_AFTER + millis(5000));
+        script.run_for(STUCK_AFTER)?;
+        await_that(script, "it does not copy", is_taking(spare))?;
+        script.run_for(millis(20_000))?;
+        expect(script.appointments() == 0 && !is_taking(spare)(script), "it goes on")
+    });
+}
+
+#[test]
+fn no_node_steps_aside_if_all_disks_hang() {
+    play(plan(1, 1), |script| {
+        (0..4).for_each(|node| script.stall_disk(node, 2 * STUCK_AFTER));
+        let is_at_work = |it: &World| it.plan().spare_stations().any(|spare| is_taking(spare)(it));
+        expect(!script.run_until(2 * STUCK_AFTER, is_at_work)?, "a spare copies")
+    });
 }
 
 #[test]
@@ -247,7 +291,9 @@ fn the_log_appoints_one_of_two_spares_that_race() {
         outcome
     }
     // If both ask at once, one envelope has both appointments, and nobody could see the first.
-    play(plan(1, 2), race::<260>);
+    jitter::passes_all(|| {
+        [race::<260>, race::<400>].into_iter().for_each(|it| play(plan(1, 2), it))
+    });
     needs(replica::Rule::AppointmentsNameTheirGeneration, "one holder", plan(1, 2), race::<400>);
 }
 
@@ -291,6 +337,22 @@ fn drains_and_restarts_of_a_whole_shard_take_turns() {
         [2, 3].into_iter().for_each(|seat| script.restart_in_turn(seat));
         let is_done = script.run_until(millis(40_000), |it| !it.has_orders())?;
         expect(is_done && script.appointments() == 2, "some never get their turn")
+    });
+}
+
+/// Cluster seed 402. The log gives no turn to a seat that has not settled.
+#[test]
+fn a_new_holder_that_is_asked_to_stop_at_once_settles_first() {
+    play(Plan { regions: 5, ..plan(1, 1) }, |script| {
+        let [spare] = spares(script);
+        script.destroy(SEAT);
+        await_that(script, "nobody starts", |it| it.holder_of(SEAT) == Some(spare))?;
+        // While its lane is sealed it would need no turn, if all the others were there.
+        script.crash(2, Crash::Kill);
+        script.restart_in_turn(SEAT);
+        script.run_for(millis(5000))?;
+        script.start(2);
+        await_that(script, "it never gets its turn", |it| !it.has_orders())
     });
 }
 

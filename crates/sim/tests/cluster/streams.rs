@@ -85,38 +85,91 @@ fn a_blocked_reader_gets_no_entry_that_had_gone_before_it_began() {
     assert_eq!(script.call(reader, "XREAD BLOCK 10 STREAMS s 0"), nothing);
 }
 
-/// Only the replica at which a reader waits keeps such an entry for it.
-fn expect_a_fleeting_entry_after(fault: fn(&mut Script, &str)) {
-    let mut script = Script::new(super::events::plan());
-    let key = script.tag(1);
-    let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
-    script.send_raw(reader, &[format!("XREAD BLOCK 9000 STREAMS {key} $")]);
-    script.wait(100);
-    fault(&mut script, &key);
-    script.send_raw(writer, &[format!("XADD {key} 1-1 n 1"), format!("XDEL {key} 1-1")]);
-    assert_eq!(script.hear(writer, 2), ["1-1", "1"]);
-    let expected = format!("{key} 1-1 n 1");
-    let heard = script.heard_within(reader, 12_000);
-    assert_ne!(heard, ["NilArray"], "the reader has missed the entry");
-    assert_eq!(heard, [expected]);
+/// A reader on node 0 waits for a stream of shard 1, whose replica in that region is on node 3. An entry comes and
+/// goes between two faults. Another had come and gone before the reader began.
+fn expect_a_fleeting_entry(before: fn(&mut Script, &str), after: fn(&mut Script, &str)) {
+    for (writes, entry) in [
+        (&["XADD KEY 1-1 n 1", "XDEL KEY 1-1"][..], "1-1 n 1"),
+        (&["XADD KEY 1-1 n 1", "DEL KEY", "XADD KEY 1-1 n 2"], "1-1 n 1"),
+        (&["XADD KEY MAXLEN 1 1-1 n 1", "XADD KEY MAXLEN 1 2-1 n 2"], "1-1 n 1"),
+        (
+            &["MULTI", "XADD KEY 1-1 n 1", "XADD KEY 2-1 n 2", "XDEL KEY 2-1", "EXEC", "DEL KEY"],
+            "1-1 n 1",
+        ),
+        (&["XADD KEYu 3-1 n 3", "RENAME KEYu KEY", "DEL KEY"], "3-1 n 3"),
+    ] {
+        let mut script = Script::new(super::events::plan());
+        let key = script.tag(1);
+        let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
+        for earlier in ["XADD KEY 0-5 n 0", "XDEL KEY 0-5"] {
+            script.call(writer, &earlier.replace("KEY", &key));
+        }
+        script.send_raw(reader, &[format!("XREAD BLOCK 9000 STREAMS {key} 0")]);
+        script.wait(100);
+        before(&mut script, &key);
+        script.send_raw(writer, &Vec::from_iter(writes.iter().map(|it| it.replace("KEY", &key))));
+        script.hear(writer, writes.len());
+        after(&mut script, &key);
+        let heard = script.heard_within(reader, 12_000);
+        assert_ne!(heard, ["NilArray"], "the reader has missed the entry");
+        assert_eq!(heard, [format!("{key} {entry}")], "{writes:?}");
+    }
+}
+
+fn nothing(_: &mut Script, _: &str) {}
+
+fn pause_the_reader(script: &mut Script, _: &str) {
+    script.pause(0, 0, millis(5000));
+}
+
+fn move_the_slot(script: &mut Script, key: &str) {
+    script.move_slot_of(key, 1, 0);
 }
 
 #[test]
-#[should_panic(expected = "the reader has missed the entry")]
-fn known_bug_a_blocked_reader_misses_an_entry_that_comes_and_goes_as_its_replica_fails() {
-    expect_a_fleeting_entry_after(|script, _| script.crash(3, Crash::PowerLoss));
+fn a_blocked_reader_gets_an_entry_that_comes_and_goes_as_its_replica_fails() {
+    expect_a_fleeting_entry(|script, _| script.crash(3, Crash::PowerLoss), nothing);
+    expect_a_fleeting_entry(|script, _| script.pause(3, 0, millis(20_000)), nothing);
+}
+
+#[test]
+fn a_blocked_reader_gets_an_entry_that_comes_and_goes_while_its_node_is_paused() {
+    expect_a_fleeting_entry(pause_the_reader, nothing);
 }
 
 #[test]
 fn a_blocked_reader_gets_an_entry_that_comes_and_goes_after_its_slot_has_moved() {
-    expect_a_fleeting_entry_after(|script, key| script.move_slot_of(key, 1, 0));
+    expect_a_fleeting_entry(move_the_slot, nothing);
 }
 
 #[test]
-#[should_panic(expected = "the reader has missed the entry")]
-fn known_bug_a_blocked_reader_misses_an_entry_that_comes_and_goes_before_it_has_followed_a_move() {
-    expect_a_fleeting_entry_after(|script, key| {
-        script.pause(0, 0, millis(5000));
-        script.move_slot_of(key, 1, 0);
-    });
+fn a_blocked_reader_gets_an_entry_that_comes_and_goes_before_it_has_followed_a_move() {
+    let both = |script: &mut Script, key: &str| {
+        pause_the_reader(script, key);
+        move_the_slot(script, key);
+    };
+    expect_a_fleeting_entry(both, nothing);
+}
+
+#[test]
+fn a_blocked_reader_gets_an_entry_that_comes_and_goes_just_before_a_move() {
+    expect_a_fleeting_entry(pause_the_reader, move_the_slot);
+}
+
+/// The taker has seen only the second entry come, and the giver is not there to tell of the first.
+#[test]
+fn a_blocked_reader_skips_no_entry_that_came_before_a_move() {
+    let mut script = Script::new(super::events::plan());
+    let key = script.tag(1);
+    let [reader, writer] = [0, 1].map(|it| script.connect_raw(it));
+    script.send_raw(reader, &[format!("XREAD BLOCK 20000 STREAMS {key} 0")]);
+    script.wait(100);
+    script.pause(0, 0, millis(8000));
+    script.call(writer, &format!("XADD {key} 1-1 n 1"));
+    move_the_slot(&mut script, &key);
+    script.call(writer, &format!("XADD {key} 2-1 n 2"));
+    for node in script.file().hosts(1).to_vec() {
+        script.crash(node, Crash::PowerLoss);
+    }
+    assert_eq!(script.heard_within(reader, 12_000), [format!("{key} 1-1 n 1 2-1 n 2")]);
 }

@@ -105,6 +105,10 @@ fn an_upload_goes_on_after_a_cut_and_a_restart_of_every_other_replica() {
 /// Seed 10014049. Its fragments went to two replicas, and the window took that for a sign of congestion.
 #[test]
 fn an_upload_goes_on_in_time_through_another_region_when_its_replica_stops_politely() {
+    waybill_sim::jitter::passes_all(upload_while_the_replica_stops);
+}
+
+fn upload_while_the_replica_stops() {
     for region in 0..4 {
         let (upload_sizes, jitter) = (Default::default(), millis(10));
         let mut script =

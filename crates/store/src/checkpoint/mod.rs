@@ -17,11 +17,13 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use crate::disk::{Disk, exists, list_numbered, numbered, size_of};
-use crate::{Error, Options, Position, Result, log};
+use crate::{Error, Options, Position, Result, Volumes, log, sealed};
 pub use draft::Draft;
 use manifest::{Extent, Manifest};
 
 const PREFIX: &str = "pack";
+const CONDEMNED: &str = "damaged";
+const CONDEMNED_MAGIC: &[u8; 4] = b"WBDA";
 const CHUNK_HEADER_BYTES: usize = 8;
 
 pub type PartId = u32;
@@ -47,9 +49,23 @@ impl Checkpoints {
         Ok((Checkpoints { disk, options, manifest }, head))
     }
 
+    /// See [`crate::Log::resize`].
+    pub fn resize(&mut self, log_bytes: u64) {
+        self.options = Options::new(log_bytes, self.options.salt);
+    }
+
     /// The position from which the log continues this checkpoint.
     pub fn log_position(&self) -> Position {
         self.manifest.log_position
+    }
+
+    pub fn volumes(&self) -> Volumes {
+        Volumes::on(self.disk.clone())
+    }
+
+    /// Records damage that [`Checkpoints::read`] has found, so that [`crate::open`] finds it too.
+    pub fn condemn(&self, damage: &Error) -> Result<()> {
+        sealed::create(&*self.disk, CONDEMNED_MAGIC, CONDEMNED, damage.to_string().as_bytes())
     }
 
     /// The size of the packs.
@@ -120,6 +136,20 @@ impl Checkpoints {
         Manifest::remove_unfinished(&*self.disk)?;
         log::cut_before(&*self.disk, self.manifest.log_position, self.options)
     }
+}
+
+/// Whether the file of this name is part of a checkpoint.
+pub(crate) fn owns(name: &str) -> bool {
+    name.starts_with(PREFIX) || name.starts_with(manifest::NAME)
+}
+
+pub(crate) fn check_not_condemned(disk: &dyn Disk) -> Result<()> {
+    if !exists(disk, CONDEMNED)? {
+        return Ok(());
+    }
+    let file = disk.read(CONDEMNED).map_err(Error::reading(CONDEMNED))?;
+    let why = sealed::unseal(CONDEMNED_MAGIC, CONDEMNED, file)?;
+    Err(Error::damaged("the checkpoint", String::from_utf8_lossy(&why)))
 }
 
 /// Whether the disk has a manifest, or a pack, which shows that it once had one.

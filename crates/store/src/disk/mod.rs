@@ -44,8 +44,18 @@ pub trait File: Send {
     fn truncate(&mut self, size: u64) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
 
+    /// Lengthens it to `size` with zeroes, which can later be written over on a full disk.
+    fn allocate(&mut self, size: u64) -> io::Result<()> {
+        write_zeroes(self, size)
+    }
+
     /// Has the system begin to write out what is not yet synced, without waiting, and drop the rest from its cache.
     fn write_back(&mut self) {}
+}
+
+fn write_zeroes(file: &mut (impl File + ?Sized), size: u64) -> io::Result<()> {
+    let start = file.size()?;
+    file.write_at(start, &vec![0; size.saturating_sub(start) as usize])
 }
 
 pub(crate) fn exists(disk: &dyn Disk, name: &str) -> crate::Result<bool> {

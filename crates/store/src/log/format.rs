@@ -83,6 +83,11 @@ impl Segment {
     }
 }
 
+pub(super) fn frame_bytes(records: &[Bytes]) -> u64 {
+    let body: usize = records.iter().map(|record| size_of::<u32>() + record.len()).sum();
+    (FRAME_HEADER_BYTES + body) as u64
+}
+
 pub(super) fn split_records(mut body: Bytes, records: &mut Vec<Bytes>) -> Option<()> {
     while !body.is_empty() {
         let length = body.try_get_u32_le().ok()? as usize;

@@ -70,7 +70,13 @@ impl Args {
         if self.json {
             println!("{}", serde_json::to_string_pretty(&clusters)?);
         } else {
-            clusters.iter().for_each(Cluster::print);
+            for (cluster, catalog) in clusters.iter().zip(&archive.catalogs) {
+                cluster.print();
+                archive
+                    .restores(catalog, timestamp::Time::MAX)?
+                    .iter()
+                    .for_each(|it| println!("\n{it}"));
+            }
         }
         ensure!(!clusters.is_empty(), "there is no archive at {}", archive.url);
         let own = config.map(|it| it.cluster);

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use cluster::{Config, Endpoint, StoreCredentials, StoreUrl};
-use node::backup::{Access, Archive, Source, date_ranges};
+use node::backup::{Access, Archive, Plan, Source, date_ranges};
 use timestamp::Time;
 
 #[derive(clap::Args)]
@@ -42,35 +42,53 @@ pub struct PointArgs {
 
 impl PointArgs {
     pub fn source(self, from: &Path, config: Option<&Config>) -> Result<Source> {
+        let has_date = self.at.is_some();
+        match self.find(from, config)? {
+            // The archive may still grow, so each node would find another latest date.
+            Source::Archive { date, .. } if !has_date => bail!(
+                "say which moment to restore, the same for every node. The latest is --at {}",
+                crate::data::date(date.nanos())
+            ),
+            source => Ok(source),
+        }
+    }
+
+    pub fn source_or_latest(self, from: &Path, config: &Config) -> Result<Source> {
+        self.find(from, Some(config))
+    }
+
+    pub fn source_of_plan(self, from: &Path, config: &Config, plan: &Plan) -> Result<Source> {
+        PointArgs { at: plan.date.filter(|_| !is_backup(from)), ..self }.find(from, Some(config))
+    }
+
+    fn find(self, from: &Path, config: Option<&Config>) -> Result<Source> {
         if self.at.is_none() && !from.to_string_lossy().contains("://") {
             return Ok(Source::Folder(from.into()));
         }
-        let is_header =
-            |it: std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "slots");
         ensure!(
-            !from.read_dir().is_ok_and(|entries| entries.flatten().any(is_header)),
+            !is_backup(from),
             "{} is a backup of a single moment, so leave out --at",
             from.display()
         );
         let access = self.store.access(url_of(from)?, config);
-        if let Some(date) = self.at {
-            return Ok(Source::Archive {
-                access,
-                date,
-                cluster: config.map(|it| it.cluster.clone()),
-            });
-        }
-        // The archive may still grow, so each node would find another latest date.
-        let archive = Archive::open(&access)?;
-        let catalog = archive.catalog(config.map(|it| &it.cluster[..]))?;
-        catalog.check_one_history()?;
-        match date_ranges(catalog.spans()).last() {
-            Some([_, last]) => bail!(
-                "say which moment to restore, the same for every node. The latest is --at {}",
-                crate::data::date(last.nanos())
-            ),
-            None => bail!("{} has nothing to restore; see `waybill backups`", access.url),
-        }
+        let cluster = config.map(|it| it.cluster.clone());
+        let date = self.at.map_or_else(|| latest_date(&access, cluster.as_deref()), Ok)?;
+        Ok(Source::Archive { access, date, cluster })
+    }
+}
+
+fn is_backup(folder: &Path) -> bool {
+    let is_header = |it: std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "slots");
+    folder.read_dir().is_ok_and(|entries| entries.flatten().any(is_header))
+}
+
+fn latest_date(access: &Access, cluster: Option<&str>) -> Result<Time> {
+    let archive = Archive::open(access)?;
+    let catalog = archive.catalog(cluster)?;
+    catalog.check_one_history()?;
+    match date_ranges(catalog.spans()).last() {
+        Some(&[_, last]) => Ok(last),
+        None => bail!("{} has nothing to restore; see `waybill backups`", access.url),
     }
 }
 

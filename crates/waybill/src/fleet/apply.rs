@@ -18,7 +18,7 @@ use wire::Claim;
 
 use super::access::check_access;
 use super::quorum::Quorum;
-use super::{Roll, claim, list, machines};
+use super::{Roll, claim, list, machines, share};
 use crate::login::LoginArgs;
 use crate::status::ClusterFile;
 
@@ -257,6 +257,9 @@ impl Change<'_> {
             roll.refusals.entry(why).or_default().push(name);
         }
         println!("Revision {revision} is in force on {} nodes.", roll.conditions.len());
+        if let (Some(store), None) = (&self.present.backup.to, &new.backup.to) {
+            println!("It has no [backup], so NOTHING IS ARCHIVED to {store} any more.");
+        }
         roll.silent.splice(..0, checked.silent.clone());
         describe(&Roll { silent: roll.silent.clone(), ..checked });
         if let Some(lines) = roll.complaint() {
@@ -275,6 +278,11 @@ impl Change<'_> {
             let revision = last.checked_add(1).context("no revision is left; use --via-shard")?;
             let file = self.numbered(revision)?;
             let mut checked = self.check(&file)?;
+            if let Some(creator) = share::creator(&checked) {
+                let ask = Ask::CreateArchive(self.request(&file));
+                self.relay.ask(creator, ask).context("the file was not applied")?;
+                checked = self.check(&file)?;
+            }
             let own = Claim { revision, base, edition: file.edition, ..Claim::default() };
             let standing = claim::make(&mut self.relay, shard, own).with_context(|| {
                 format!(
@@ -303,8 +311,12 @@ impl Change<'_> {
         self.edit.numbered(revision, &self.present)
     }
 
+    fn request(&self, file: &Numbered) -> File {
+        File { text: file.text.clone(), latest: self.latest, original: None }
+    }
+
     fn check(&mut self, file: &Numbered) -> Result<Roll> {
-        let ask = Ask::Check(File { text: file.text.clone(), latest: self.latest, original: None });
+        let ask = Ask::Check(self.request(file));
         let mut roll = Roll::call(&mut self.relay, &self.names, ask)?;
         ensure!(!roll.refusals.contains_key(OVERTAKEN), "{OVERTAKEN}. {REDO}");
         if let Some(lines) = roll.complaint() {
@@ -319,6 +331,7 @@ impl Change<'_> {
                  --undo-host-edits"
             );
         }
+        share::check_shared(&roll)?;
         Ok(roll)
     }
 

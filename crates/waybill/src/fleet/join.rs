@@ -1,6 +1,5 @@
 //! `waybill invite` and `waybill join`.
 
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::{env, process};
 
@@ -67,20 +66,22 @@ impl Invite {
 
 impl Join {
     pub fn run(self) -> Result<()> {
+        let process = (!self.no_start).then(node::Sequel::prepare).transpose()?;
         if let Some(token) = &self.token {
             Token::parse(token)?.redeem(&self.dir)?;
         }
         let (path, name) = joined_in(&self.dir)?;
-        if self.no_start {
+        let Some((sequel, _inheritance)) = process else {
             println!(
                 "Start the spare with `waybill node --config {} --name {name}`.",
                 std::path::absolute(&path)?.display()
             );
             return Ok(());
-        }
+        };
         // The token must not stay in the list of processes.
         let mut node = process::Command::new(env::args_os().next().unwrap_or_default());
         node.args(["node", "--config"]).arg(path).args(["--name", &name]).args(self.log.words());
-        Err(node.env_remove(TOKEN_VARIABLE).exec()).context("cannot run the node")
+        node.env_remove(TOKEN_VARIABLE);
+        sequel.run(node).context("cannot run the node")
     }
 }

@@ -5,6 +5,7 @@
 //! access   which files would lock the operator out
 //! claim    how a shard's log decides between two edits
 //! quorum   how many machines an edit must reach
+//! share    whether all hosts have the folder of a new archive
 //! restart  `waybill restart`
 //! join     `waybill invite` and `waybill join`
 //! ```
@@ -15,6 +16,7 @@ mod claim;
 pub mod join;
 mod quorum;
 pub mod restart;
+mod share;
 
 use std::collections::BTreeMap;
 

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::settle::{self, Settled, Settlement};
 use super::shards::{Shards, each_of};
-use super::{Scope, outages, print};
+use super::{Scope, outages, print, record_id};
 use crate::status::CANNOT_TELL;
 
 /// So many of the jobs whose delivery is unproven are shown.
@@ -44,10 +44,11 @@ pub struct Args {
     /// node is silent or cut off]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
-    /// Put the lost jobs back where they were taken from. Each goes back only once. This is refused if any has
-    /// turned up where the options do not look, or if no job at all has arrived where they do
-    #[arg(long)]
-    put_back: bool,
+    /// Put the lost jobs with these ids back where they were taken from, once you know that they have not run. Each goes
+    /// back only once. This is refused if any has turned up where the options do not look, or if no job at all has arrived
+    /// where they do. With no id, it only makes those checks
+    #[arg(long, value_name = "ID", num_args = 0.., value_delimiter = ',', value_parser = record_id)]
+    put_back: Option<Vec<u64>>,
     /// A key that is no queue, but keeps copies of jobs, as a log does. Or a pattern. May be repeated
     #[arg(long, value_name = "KEY", requires = "put_back")]
     ignore: Vec<String>,
@@ -71,6 +72,8 @@ struct Outcome {
     /// Why they have not been put back.
     objections: Vec<String>,
     settled: Option<Settled>,
+    /// How many of the lost jobs have been neither put back nor dismissed.
+    left: usize,
 }
 
 impl Args {
@@ -89,7 +92,7 @@ impl Args {
         }
         if !outcome.objections.is_empty() {
             CANNOT_TELL.into()
-        } else if !outcome.verdicts.lost.is_empty() && outcome.settled.is_none() {
+        } else if outcome.left > 0 {
             ExitCode::FAILURE
         } else if outcome.doubts.is_empty() {
             ExitCode::SUCCESS
@@ -106,20 +109,49 @@ impl Args {
         let shards = Shards::connect(&self.scope)?;
         let mut outcome =
             self.judge(route.clone(), &shards).context("cannot tell which jobs are lost")?;
-        if self.put_back && !self.accept_risk && !outcome.lost.is_empty() {
-            let objections = self.objections(&route, &outcome, &shards);
-            outcome
-                .objections
-                .extend(objections.context("cannot check the options; nothing was changed")?);
-        }
-        let how = self.put_back.then_some(Settlement::PutBack);
-        if let Some(how) = how.or(self.dismiss.then_some(Settlement::Dismiss))
-            && outcome.objections.is_empty()
-            && let Some((ids, scope)) = search_for_lost(&outcome.verdicts)
+        if let Some(ids) = &self.put_back {
+            self.put_back(ids, &route, &mut outcome, &shards)?;
+        } else if let Some((ids, scope)) =
+            search_for_lost(&outcome.verdicts).filter(|_| self.dismiss)
         {
-            outcome.settled = Some(settle::settle(&shards, &ids, scope, how)?);
+            outcome.settled = Some(settle::settle(&shards, &ids, scope, Settlement::Dismiss)?);
+            outcome.left = 0;
         }
         Ok(outcome)
+    }
+
+    /// A job that its scheduler has run itself looks lost too. Only the operator can tell, so no job goes back unless it is named.
+    fn put_back(
+        &self,
+        ids: &[u64],
+        route: &JobRoute,
+        outcome: &mut Outcome,
+        shards: &Shards,
+    ) -> Result<()> {
+        let mut others = BTreeSet::from_iter(ids.iter().copied());
+        let is_meant = |it: &&Removal| ids.is_empty() || others.remove(&it.id);
+        let meant = Vec::from_iter(outcome.lost.iter().filter(is_meant).cloned());
+        if !others.is_empty() {
+            let others = Vec::from_iter(others);
+            let (_, settled) = settle::records(shards, &others, Query::default())?;
+            let unknown = others.iter().filter(|id| !settled.contains(id));
+            outcome
+                .objections
+                .extend(unknown.map(|id| format!("{id:016x} is not among the lost jobs.")));
+        }
+        if !self.accept_risk && !meant.is_empty() {
+            let objections = self.objections(route, &meant, &outcome.verdicts, shards);
+            let objections = objections.context("cannot check the options; nothing was changed")?;
+            outcome.objections.extend(objections);
+        }
+        if outcome.objections.is_empty() && !ids.is_empty() {
+            let after =
+                meant.first().filter(|_| meant.len() == ids.len()).map(|it| it.time.previous());
+            let scope = Query { after: after.unwrap_or_default(), ..Query::default() };
+            outcome.settled = Some(settle::settle(shards, ids, scope, Settlement::PutBack)?);
+            outcome.left -= meant.len();
+        }
+        Ok(())
     }
 
     fn judge(&self, route: JobRoute, shards: &Shards) -> Result<Outcome> {
@@ -151,7 +183,7 @@ impl Args {
         if self.grace.is_none() && !lost.is_empty() {
             let stalled = outages::stalled(shards);
             // An outage may have ended only just before its nodes were asked.
-            if self.put_back {
+            if self.put_back.is_some() {
                 std::thread::sleep(grace);
             }
             let mut ids = HashSet::<u64>::from_iter(look()?.lost.iter().map(|it| it.1));
@@ -160,7 +192,7 @@ impl Args {
                 .for_each(|it| _ = ids.remove(&it.id));
             lost.retain(|it| ids.contains(&it.id));
             verdicts.in_flight += verdicts.lost.extract_if(.., |it| !ids.contains(&it.1)).count();
-            let reasons = if self.put_back { &mut objections } else { &mut doubts };
+            let reasons = if self.put_back.is_some() { &mut objections } else { &mut doubts };
             reasons.extend(stalled.iter().map(|node| {
                 format!(
                     "{node} is silent or cannot write, so jobs may yet be pushed through it. \
@@ -168,18 +200,20 @@ impl Args {
                 )
             }));
         }
-        Ok(Outcome { verdicts, lost, unproven, doubts, objections, settled: None })
+        let left = verdicts.lost.len();
+        Ok(Outcome { verdicts, lost, unproven, doubts, objections, settled: None, left })
     }
 
     /// The evidence that the jobs only seem lost, because the options are wrong.
     fn objections(
         &self,
         route: &JobRoute,
-        outcome: &Outcome,
+        lost: &[Removal],
+        verdicts: &Verdicts,
         shards: &Shards,
     ) -> Result<Vec<String>> {
         let ask: Ask = &mut |all, query| ask_each(shards, all, query);
-        let sighted = sightings((route, &self.ignore), &outcome.lost, &shards.config, ask);
+        let sighted = sightings((route, &self.ignore), lost, &shards.config, ask);
         let mut objections = Vec::new();
         for (key, Sighted { same, changed, is_trimmed }) in sighted.map_err(Error::msg)? {
             let key = key.escape_ascii();
@@ -201,7 +235,7 @@ impl Args {
                 )
             }));
         }
-        if objections.is_empty() && !outcome.verdicts.has_any_arrived {
+        if objections.is_empty() && !verdicts.has_any_arrived {
             objections.push(
                 "Not one job has arrived, so nothing shows that --into and --id are right. Check them, and then \
                  ask about a longer time or add --accept-risk."
@@ -232,7 +266,7 @@ impl Args {
         }
         if !verdicts.unproven.is_empty() {
             doubts.push(format!(
-                "The delivery of {} is unproven: a push may have failed at a node that was away, \
+                "The delivery of {} is unproven: the connection that took each is not known to have pushed it, \
                  and the equal item that has arrived may be another job. \
                  Give --id, or --id-pattern '.+' if no two jobs are equal.",
                 jobs(verdicts.unproven.len())
@@ -270,10 +304,13 @@ impl Outcome {
                 "Not one has arrived. Check that --into names every queue, and that --id is right."
             );
         }
-        match &self.settled {
-            Some(settled) => settled.print(false),
-            None if lost.is_empty() => {}
-            None => println!("Add --put-back to return them, or --dismiss to give them up."),
+        self.settled.iter().for_each(|it| it.print(false));
+        if self.left > 0 {
+            println!(
+                "Not put back: {}. A job that its scheduler ran itself looks lost too. Name those that have not run \
+                 with --put-back ID..., and then give up the rest with --dismiss.",
+                self.left
+            );
         }
     }
 

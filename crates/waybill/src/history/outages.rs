@@ -42,7 +42,7 @@ fn is_cut_off<'a>(node: &Report, all: impl Iterator<Item = &'a Report> + Clone) 
             .filter_map(|it| it.replica(own.shard))
             .any(|it| it.is_open() && it.is_in_touch() && is_linked(it, own) && is_linked(own, it))
     };
-    node.gateway.writable_shards == 0 && !node.replicas.iter().any(is_heard)
+    node.gateway.writable_shards == 0 && !node.voters().any(is_heard)
 }
 
 fn is_linked(from: &Replica, to: &Replica) -> bool {

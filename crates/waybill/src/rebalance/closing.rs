@@ -27,7 +27,7 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
     for &shard in shards {
         ensure!(config.has_shard(shard), "the cluster file has no shard {shard}");
         let own = Vec::from_iter(serving(&answers).filter(|it| it.shard == shard));
-        if 2 * own.len() > config.hosts(shard).len() {
+        if 2 * own.len() > config.full_hosts(shard).len() {
             ensure!(
                 own.iter()
                     .any(|it| it.ownership.owned.is_empty() && it.ownership.in_motion.is_empty()),

@@ -190,7 +190,18 @@ impl<'a> Session<'a> {
         );
         let answers = survey_slots(config, &Vec::from_iter(config.node_ids()))?;
         let shards = survey::shards(config, &answers, owned, draining)?;
-        let plan = balance::plan(&shards, self.isolated)?;
+        let replicas = |shard| config.full_hosts(shard).len();
+        let (plan, left_out) = balance::plan_keeping_copies(&shards, self.isolated, replicas)?;
+        if !left_out.is_empty() {
+            let left_out = words::shards(&left_out);
+            println!("No slots move to {left_out}, where their keys would have fewer copies.");
+        }
+        if let Some(it) = plan.moves.iter().find(|it| replicas(it.to) < replicas(it.from)) {
+            let (before, after) = (replicas(it.from), replicas(it.to));
+            println!(
+                "The drained keys go from {before} copies to {after}, since no shard that stays has more."
+            );
+        }
         show(&shards, &plan);
         Ok(plan)
     }

@@ -11,7 +11,7 @@ use monitor::{Answer, words};
 /// The nodes that serve. It is an error if any of them has another revision of the cluster file,
 /// since that one could not reach a new shard.
 pub fn serving_nodes(config: &Config, answers: &[Answer]) -> Result<Vec<NodeId>> {
-    let report = |node: NodeId| answers[node].as_ref().ok().filter(|it| !it.replicas.is_empty());
+    let report = |node: NodeId| answers[node].as_ref().ok().filter(|it| it.has_sample());
     let serving = Vec::from_iter(config.node_ids().filter(|&node| report(node).is_some()));
     ensure!(!serving.is_empty(), "no node answers on its HTTP port; see `waybill status`");
     let mut stale = serving.clone();
@@ -59,7 +59,7 @@ pub fn shards(
     };
     let kept_by_each = owned.keys().filter_map(kept_in).sum::<u64>() / staying as u64;
     let describe = |(id, slots): (ShardId, SlotSet)| {
-        let hosts = config.hosts(id);
+        let hosts = config.full_hosts(id);
         let replicas = hosts.iter().filter_map(|&node| answers[node].as_ref().ok()?.replica(id));
         let lag = |replica: &Replica| replica.lag_ms.unwrap_or(f64::MAX);
         let freshest = replicas.clone().min_by(|a, b| lag(a).total_cmp(&lag(b)));
@@ -67,7 +67,10 @@ pub fn shards(
         // Every replica applies a write, and only one answers a read.
         let work = |rate: Rate| rate.writes + rate.reads / hosts.len() as f64;
         let hot = load.slots.iter().filter(|hot| slots.contains(hot.slot));
-        let limit = replicas.map(|it| it.data.max_bytes).min().unwrap_or_default();
+        let limit = replicas
+            .map(|it| it.data.max_bytes.min(it.disk.most_data_bytes.unwrap_or(u64::MAX)))
+            .min()
+            .unwrap_or_default();
         // Cache keys that are on their way cannot be evicted, so they must fit beside the rest.
         let for_cache = limit.saturating_sub(kept_by_each).max(limit / 10);
         Ok(balance::Shard {

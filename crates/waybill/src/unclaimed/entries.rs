@@ -120,7 +120,6 @@ impl Ledgers {
     }
 }
 
-/// A node of release 0.2.0 does not know this question.
 fn search(shards: &Shards, shard: ShardId, only: Option<Database>) -> Result<Vec<(List, i64)>> {
     let (mut lists, mut first) = (Vec::new(), Vec::new());
     loop {

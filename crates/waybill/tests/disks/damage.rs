@@ -143,6 +143,8 @@ fn a_spoilt_checkpoint_is_replaced_whole_when_the_state_is_copied_afresh() {
         let mut files = files(&cluster.data_dir("eu-0"), prefix).into_iter().flat_map(fs::read);
         files.any(|file| file.windows(10).any(|window| window == b"x00000007,"))
     };
+    // Until then its writes go through its peers, which would soon have it copy their state.
+    await_open_lane(&cluster, "eu-0");
     // The log is cut only once the checkpoint is complete.
     eventually("a checkpoint to take the value over from the log", || {
         call(&mut cluster.client("eu"), &format!("SET filler {}", "v".repeat(50_000)));
@@ -156,28 +158,29 @@ fn a_spoilt_checkpoint_is_replaced_whole_when_the_state_is_copied_afresh() {
     await_log(&cluster, "eu-0", INSTALLED);
     cluster.kill("eu").unwrap();
     start_again(&cluster, "eu");
-    eventually("the lane to open", || {
-        cluster.log("eu-0").rsplit("listening").next()?.contains("opened").then_some(())
-    });
+    await_open_lane(&cluster, "eu-0");
     assert_has(&mut cluster.client("eu"), 0..1000);
     assert!(!is_spoilt("pack"));
 }
 
 #[test]
-fn a_node_without_room_stops_and_returns_when_there_is_some() {
+fn a_node_without_room_serves_through_its_peers_and_loses_nothing() {
     let cluster = start(1, "");
     cluster.kill("ap").unwrap();
     // A limit on file size fails a write part-way as a full disk does, and needs no privileges.
     let mut limited = Command::new("sh");
     limited.args(["-c", r#"trap "" XFSZ; ulimit -f 2048; exec "$@""#, "sh", WAYBILL, "node"]);
     limited.args(["--name", "ap-0", "--config"]).arg(cluster.config_path());
-    let limited = Process::spawn(limited);
+    let mut limited = Process::spawn(limited);
     eventually("the node", || cluster.connect("ap").ok());
     call(&mut cluster.client("ap"), "SET ready 1");
     fill(&cluster, "eu", 0..3000);
-    limited.assert_fails_with("the disk is full");
+    limited.await_line("the disk is full");
+    fill(&cluster, "ap", 3000..3010);
+    assert_has(&mut cluster.client("ap"), 0..3010);
+    drop(limited);
     start_again(&cluster, "ap");
-    assert_holds_alone(&cluster, "ap", 0..3000);
+    assert_holds_alone(&cluster, "ap", 0..3010);
     assert!(!cluster.log("ap-0").contains("is damaged"));
 }
 

@@ -76,10 +76,7 @@ pub fn assert_has(client: &mut Client, keys: Range<usize>) {
 
 /// Checks a restarted node's own copy, by cutting its region off so that it can ask no one else.
 pub fn assert_holds_alone(cluster: &TestCluster, region: &str, keys: Range<usize>) {
-    let node = format!("{region}-0");
-    eventually("the node to open its lane", || {
-        cluster.log(&node).rsplit("listening").next().unwrap().contains("opened").then_some(())
-    });
+    await_open_lane(cluster, &format!("{region}-0"));
     assert_has(&mut cluster.client(region), keys.clone());
     cluster.cut(region, None).unwrap();
     let mut client = cluster.client(region);
@@ -87,6 +84,13 @@ pub fn assert_holds_alone(cluster: &TestCluster, region: &str, keys: Range<usize
     assert_has(&mut client, keys);
     cluster.heal().unwrap();
     cluster.assert_replicas_agree();
+}
+
+/// Waits for that in the node's latest start.
+pub fn await_open_lane(cluster: &TestCluster, node: &str) {
+    eventually("the node to open its lane", || {
+        cluster.log(node).rsplit("listening").next()?.contains("opened").then_some(())
+    });
 }
 
 pub fn await_log(cluster: &TestCluster, node: &str, text: &str) {

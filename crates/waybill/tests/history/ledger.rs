@@ -1,5 +1,6 @@
 //! What the subcommands make of the entries of workers that died with their replies unread.
 
+use std::io::Write;
 use std::process::Command;
 
 use lab::Client;
@@ -9,15 +10,17 @@ use super::{history, json_lines, patient_client, waybill};
 use crate::common::relay::{config_through, relay};
 use crate::common::{TestCluster, WAYBILL, call, eventually};
 
-/// Has a worker send these pops, and die once the last key is gone.
+/// Has a worker pop `job` from each key, and die with all the replies unread. One that was never sent would go back by itself.
 fn strand(cluster: &TestCluster, client: &mut Client, keys: &[String]) {
-    let mut worker = patient_client(cluster, "eu");
-    keys.iter().for_each(|key| worker.queue(&["lpop", key]));
-    worker.flush().unwrap();
-    let last = keys.last().unwrap();
-    eventually("the pops", || {
-        (!history(cluster, &format!("--key {last}")).is_empty()).then_some(())
+    let mut worker = cluster.patient_socket("eu");
+    let pops: String = keys.iter().map(|key| format!("lpop {key}\r\n")).collect();
+    worker.write_all(pops.as_bytes()).unwrap();
+    let replies = "$3\r\njob\r\n".repeat(keys.len()).into_bytes();
+    let mut unread = vec![0; replies.len()];
+    eventually("the replies", || {
+        (worker.peek(&mut unread).unwrap() == replies.len()).then_some(())
     });
+    assert_eq!(unread, replies);
     drop(worker);
     eventually("the entries", || {
         let is_listed = |key| matches!(call(client, &format!("wb.unclaimed {key}")), Reply::Array(it) if !it.is_empty());

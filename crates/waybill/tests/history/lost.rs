@@ -7,10 +7,33 @@ use resp::Reply;
 use serde_json::Value;
 
 use super::{
-    LOST, Printed, enqueued, flood, history, job, jobs, lost_by, patient_client, take, waybill,
+    LOST, Printed, TAKE_DUE, enqueued, flood, history, job, jobs, lost_by, patient_client, take,
+    waybill,
 };
 use crate::common::watching::{await_status, get, metric, status};
 use crate::common::{TestCluster, WAYBILL, call, eventually, text};
+
+/// The option that puts back every job which this command names.
+fn put_back_all(cluster: &TestCluster, command: &str) -> String {
+    let report: Value = eventually("a report", || {
+        serde_json::from_str(&waybill(cluster, &format!("{command} --json")).output).ok()
+    });
+    let ids = report["lost"].as_array().unwrap().iter().map(|it| it["id"].as_str().unwrap());
+    Vec::from_iter(["--put-back"].into_iter().chain(ids)).join(" ")
+}
+
+/// The exit code, and the sorted jobs that are shown as unproven.
+fn unproven(cluster: &TestCluster) -> (i32, Vec<String>) {
+    let printed = eventually("a report", || {
+        let command = "lost --from schedule --into queue --grace 0s --json";
+        Some(waybill(cluster, command)).filter(|it| it.errors.is_empty())
+    });
+    let report: Value = serde_json::from_str(&printed.output).unwrap();
+    let records = report["latest_unproven"].as_array().unwrap().iter();
+    let mut jobs = Vec::from_iter(records.map(|it| it["item"].as_str().unwrap().to_owned()));
+    jobs.sort();
+    (printed.code, jobs)
+}
 
 #[test]
 fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_back_once() {
@@ -52,7 +75,8 @@ fn no_job_that_waits_has_finished_or_was_rescheduled_is_lost_and_the_others_go_b
     cluster.kill("all").unwrap();
     cluster.start("all").unwrap();
     assert_eq!(lost_by(&cluster, LOST), jobs(5..9));
-    for settlement in ["--db 2 --dismiss", "--put-back --ignore log --ignore queue:a"] {
+    let put_back = put_back_all(&cluster, &format!("{LOST} --db 0"));
+    for settlement in ["--db 2 --dismiss", &format!("{put_back} --ignore log --ignore queue:a")] {
         eventually(settlement, || {
             (waybill(&cluster, &format!("{LOST} {settlement}")).code == 0).then_some(())
         });
@@ -70,7 +94,8 @@ fn options_that_make_delivered_jobs_look_lost_put_nothing_back() {
     let job = |number: usize, at: usize| format!(r#"{{"at":{at},"jid":"c0ffee{number:018x}"}}"#);
     take(&mut scheduler, &Vec::from_iter((0..5).map(|number| job(number, number))));
     let put_back = |options: &str| {
-        let command = format!("lost --from schedule --grace 0s --put-back {options}");
+        let command = format!("lost --from schedule --grace 0s {options}");
+        let command = format!("{command} {}", put_back_all(&cluster, &command));
         eventually("a verdict", || {
             Some(waybill(&cluster, &command)).filter(|it| it.errors.is_empty())
         })
@@ -97,8 +122,9 @@ fn options_that_make_delivered_jobs_look_lost_put_nothing_back() {
     for command in ["rpush due only", "lpop due"] {
         call(&mut scheduler, command);
     }
-    let vouched = "lost --from due --into ready --grace 0s --put-back --accept-risk";
-    assert!(waybill(&cluster, vouched).output.contains("Put back: 1."));
+    let command = "lost --from due --into ready --grace 0s";
+    let vouched = format!("{command} {} --accept-risk", put_back_all(&cluster, command));
+    assert!(waybill(&cluster, &vouched).output.contains("Put back: 1."));
 }
 
 #[test]
@@ -141,27 +167,89 @@ fn jobs_without_ids_are_compared_whole_and_equal_ones_are_counted() {
     assert_eq!(lost_by(&cluster, command), [credit, "twin", follow]);
 }
 
-/// The shard gets the same commands as from a scheduler that pushes on a second connection of its pool.
 #[test]
-fn limit_an_equal_job_from_another_producer_passes_for_the_lost_one_unless_jobs_have_ids() {
+fn a_single_twin_hides_no_job_whatever_else_its_scheduler_goes_on_to_write() {
     let cluster = TestCluster::start(1);
-    let (mut scheduler, mut producer) = (patient_client(&cluster, "eu"), cluster.client("eu"));
-    let twin = r#"{"task":"credit","account":17}"#;
-    take(&mut scheduler, &[job(0), twin.into()]);
-    call(&mut producer, &format!("lpush queue {} {twin}", job(1)));
-    assert_eq!(lost_by(&cluster, "lost --from schedule --into queue --grace 0s"), jobs([0]));
-    assert_eq!(history(&cluster, "--key schedule --find credit")[0]["item"], twin);
+    let (mut scheduler, mut producer) =
+        (patient_client(&cluster, "eu"), patient_client(&cluster, "eu"));
+    let others =
+        ["get JOB", "incr beats", "lpush queue other", "lpushx absent JOB", "set last JOB"];
+    let twins = Vec::from_iter((0..others.len()).map(|it| format!("twin{it}")));
+    for (twin, other) in twins.iter().zip(others) {
+        take(&mut scheduler, std::slice::from_ref(twin));
+        call(&mut scheduler, &other.replace("JOB", twin));
+        call(&mut producer, &format!("lpush queue {twin}"));
+    }
+    assert_eq!(unproven(&cluster), (3, twins));
 }
 
 #[test]
-#[should_panic(expected = "the lost job has passed for delivered")]
-fn known_bug_without_an_id_an_equal_job_hides_a_lost_one_if_no_node_was_away() {
+fn a_job_that_its_own_connection_has_pushed_is_proven_however_it_was_taken() {
+    let cluster = TestCluster::start(2);
+    let mut scheduler = patient_client(&cluster, "eu");
+    let rounds: [&[&str]; 5] = [
+        &["zpopmin schedule 2", "rpush queue A B"],
+        &["bzpopmin schedule 1", "bzpopmax schedule 1", "lpush queue B", "lpush queue A"],
+        &[
+            "zmpop 1 schedule min count 2",
+            "multi",
+            "sadd {queue}s queue",
+            "lpush queue A B",
+            "exec",
+        ],
+        &["zrem schedule A B absent", "wb.once A lpush queue A", "lpush queue B"],
+        &["hello 3", "zpopmin schedule 2", "lpush queue A", "lpush queue B"],
+    ];
+    for (round, commands) in rounds.into_iter().enumerate() {
+        for command in ["zadd schedule 1 A 2 B"].iter().chain(commands) {
+            let command =
+                command.replace('A', &format!("a{round}")).replace('B', &format!("b{round}"));
+            assert!(!call(&mut scheduler, &command).is_error(), "{command}");
+        }
+        assert_eq!(unproven(&cluster), (0, Vec::new()), "{commands:?}");
+    }
+}
+
+#[test]
+fn an_equal_job_proves_nothing_if_the_scheduler_has_ended_or_fallen_silent() {
+    let alarm = "lost = [{ from = 'schedule', into = 'queue' }]";
+    let cluster = TestCluster::start_with(2, |it| it.settings = alarm.into());
+    let [mut sound, mut dead, mut hung, mut producer] =
+        ["eu-0", "eu-1", "ap-0", "eu-1"].map(|node| patient_client(&cluster, node));
+    take(&mut sound, &["delivered".into()]);
+    call(&mut sound, "lpush queue delivered");
+    call(&mut producer, "lpush queue delivered");
+    drop(sound);
+    assert_eq!(unproven(&cluster), (0, Vec::new()));
+
+    take(&mut dead, &["dead".into()]);
+    dead.call_ok(&["eval", TAKE_DUE, "1", "schedule"]).unwrap();
+    drop(dead);
+    call(&mut producer, "lpush queue dead");
+    for command in ["select 3", "zadd schedule 1 hung", "zrem schedule hung"] {
+        call(&mut hung, command);
+    }
+    for command in ["select 3", "lpush queue hung", "rpop queue"] {
+        call(&mut producer, command);
+    }
+    assert_eq!(unproven(&cluster), (3, vec!["dead".into(), "hung".into()]));
+    await_status(&cluster, 1, &["equal ones may hide a loss"]);
+}
+
+#[test]
+fn nor_does_one_that_was_there_before_or_whose_batch_has_lost_another() {
     let cluster = TestCluster::start(1);
-    take(&mut patient_client(&cluster, "eu"), &["single".into(), "twin".into()]);
+    let mut scheduler = patient_client(&cluster, "eu");
+    call(&mut scheduler, "lpush queue earlier");
+    take(&mut scheduler, &["earlier".into()]);
+    call(&mut scheduler, "incr heartbeats");
+    assert_eq!(unproven(&cluster), (3, vec!["earlier".into()]));
+
+    take(&mut scheduler, &["single".into(), "twin".into()]);
+    call(&mut scheduler, "incr heartbeats");
     call(&mut patient_client(&cluster, "eu"), "lpush queue twin");
-    let lost = lost_by(&cluster, "lost --from schedule --into queue --grace 0s");
-    assert_ne!(lost, ["single"], "the lost job has passed for delivered");
-    assert_eq!(lost, ["single", "twin"]);
+    let (code, jobs) = unproven(&cluster);
+    assert!(code == 1 && jobs.contains(&"twin".into()));
 }
 
 #[test]
@@ -259,8 +347,9 @@ fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
     // Only the alarm now knows that the job did not pass through a queue.
     flood(&mut client, 128, &["lpop {schedule}events 999"]);
     assert_eq!(lost_by(&cluster, &format!("{LOST} --node ap-0")), jobs([2]));
+    let put_back = put_back_all(&cluster, &format!("{LOST} --node ap-0"));
     assert!(
-        waybill(&cluster, &format!("{LOST} --node ap-0 --put-back"))
+        waybill(&cluster, &format!("{LOST} --node ap-0 {put_back}"))
             .output
             .contains("Put back: 1.")
     );
@@ -327,8 +416,9 @@ fn a_job_that_went_to_another_type_or_database_or_was_changed_is_not_put_back() 
         assert!(!call(&mut scheduler, command).is_error());
     }
     let Printed { code, output, .. } = eventually("a verdict", || {
-        let command = "lost --from schedule --into queue --into far --grace 0s --put-back";
-        Some(waybill(&cluster, command)).filter(|it| it.errors.is_empty())
+        let command = "lost --from schedule --into queue --into far --grace 0s";
+        let command = format!("{command} {}", put_back_all(&cluster, command));
+        Some(waybill(&cluster, &command)).filter(|it| it.errors.is_empty())
     });
     assert!(code == 3 && output.contains("Nothing was put back"));
     assert!(output.contains("The stream trimmed has changed"));
@@ -363,8 +453,9 @@ fn jobs_whose_pushes_wait_out_an_outage_are_not_put_back() {
     eventually("the grace period to end", || {
         (lost_by(&cluster, &LOST.replace("0s", "5s")) == jobs(0..2)).then_some(())
     });
+    let put_back = put_back_all(&cluster, LOST);
     let expect_doubt = || {
-        let printed = waybill(&cluster, &format!("{by_default} --put-back"));
+        let printed = waybill(&cluster, &format!("{by_default} {put_back}"));
         assert!(printed.code == 3 && printed.output.contains("0 lost, 2 in flight"));
     };
     expect_doubt();
@@ -381,9 +472,10 @@ fn nothing_is_put_back_while_any_node_may_have_a_push_but_a_dead_one_hides_nothi
         (patient_client(&cluster, "eu-0"), LOST.replace(" --grace 0s", ""));
     take(&mut scheduler, &jobs(0..2));
     call(&mut scheduler, &format!("rpush queue:a {}", job(0)));
+    let put_back = put_back_all(&cluster, LOST);
     cluster.pause("ap-1").unwrap();
     eventually("a refusal", || {
-        let Printed { code, output, .. } = waybill(&cluster, &format!("{by_default} --put-back"));
+        let Printed { code, output, .. } = waybill(&cluster, &format!("{by_default} {put_back}"));
         assert!(!output.contains("Put back: 1."));
         (code == 3 && output.contains("ap-1 is silent")).then_some(())
     });
@@ -406,32 +498,30 @@ fn a_job_that_one_commit_takes_several_times_is_lost_once_at_most() {
     assert_eq!(lost_by(&cluster, LOST), jobs([1]));
 }
 
-/// A scheduler pushes one job. Another runs with no trace but these commands.
-fn put_back_after_a_run(commands: &[&str]) {
+#[test]
+fn only_the_lost_jobs_that_are_named_go_back() {
     let cluster = TestCluster::start(1);
     let mut client = patient_client(&cluster, "eu");
-    take(&mut client, &jobs(0..2));
+    take(&mut client, &jobs(0..4));
+    // The scheduler pushes one job, runs one itself, passes one on in a string, and drops the last.
     call(&mut client, &format!("rpush queue:a {}", job(0)));
-    commands.iter().for_each(|command| _ = call(&mut client, command));
-    eventually("a verdict", || {
-        waybill(&cluster, &format!("{LOST} --put-back")).errors.is_empty().then_some(())
-    });
-    assert_eq!(call(&mut client, &format!("zscore schedule {}", job(0))), Reply::Nil);
-    assert_eq!(
-        call(&mut client, "zcard schedule"),
-        Reply::Integer(0),
-        "a job that ran was put back"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a job that ran was put back")]
-fn known_bug_a_job_that_passed_through_a_string_which_is_gone_is_put_back() {
-    put_back_after_a_run(&[&format!("set next {}", job(1)), "get next", "del next"]);
-}
-
-#[test]
-#[should_panic(expected = "a job that ran was put back")]
-fn known_bug_a_job_that_its_scheduler_ran_itself_is_put_back() {
-    put_back_after_a_run(&["incr runs"]);
+    for command in ["incr runs", &format!("set next {}", job(2)), "del next"] {
+        call(&mut client, command);
+    }
+    assert_eq!(lost_by(&cluster, LOST), jobs(1..4));
+    let records = history(&cluster, "--from schedule");
+    let mut put_back = |numbers: &[usize]| {
+        let ids = numbers.iter().map(|&it| format!(" {}", records[it]["id"].as_str().unwrap()));
+        let command = format!("{LOST} --put-back{}", String::from_iter(ids));
+        let printed = eventually("a verdict", || {
+            Some(waybill(&cluster, &command)).filter(|it| it.errors.is_empty())
+        });
+        (printed.code, call(&mut client, "zrange schedule 0 -1"))
+    };
+    assert_eq!(put_back(&[]), (1, Reply::Array(Vec::new())), "a job that ran was put back");
+    assert_eq!(put_back(&[0, 3]), (3, Reply::Array(Vec::new())));
+    for _ in 0..2 {
+        assert_eq!(put_back(&[3, 3]), (1, Reply::Array(vec![Reply::Bulk(job(3).into())])));
+    }
+    assert_eq!(lost_by(&cluster, LOST), jobs(1..3));
 }

@@ -315,8 +315,8 @@ fn a_restore_takes_up_no_file_that_an_earlier_restore_has_left_behind() {
         });
         editions.max().map(|(_, revision)| revision)
     };
-    operator.set(&format!("backup = {{ to = 'file://{}', log_every = '1s' }}", vault.display()));
-    operator.runs("apply", 0, "Revision 2");
+    let table = format!("backup = {{ to = 'file://{}', log_every = '1s' }}", vault.display());
+    operator.set(&table).runs("apply", 0, "Revision 2");
     let second = operator.text();
     succeeds(&cluster, "backup --name eu-0 --to early");
     operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 3");
@@ -328,6 +328,8 @@ fn a_restore_takes_up_no_file_that_an_earlier_restore_has_left_behind() {
         Some(listed[0]["covers"][0]["to"].as_str()?.to_owned())
     });
 
+    // Without the table, nodes on empty disks might be a copy of the cluster.
+    Operator { path: cluster.config_path(), password: None }.set(&table);
     restore("early", &["us-east-0", "us-west-0", "eu-0", "ap-0"]);
     fs::write(&operator.path, second).unwrap();
     operator.replace("'former'", "'later'").runs("apply", 0, "Revision 3");

@@ -208,15 +208,23 @@ fn a_restore_fills_the_spares_that_held_seats_and_have_lost_their_folders() {
 
 /// With every node stopped, nothing that such a machine can read knows of its seat.
 #[test]
-#[should_panic(expected = "is a spare")]
-fn known_bug_a_restore_passes_over_an_emptied_spare_that_took_its_seat_after_the_backup() {
+fn emptied_spares_that_took_their_seats_after_the_backup_restore_those_as_they_start() {
     let cluster = start(1, 1, NEVER);
+    call(&mut cluster.client("ap-0"), "SET key kept");
     succeeds(&cluster, "backup --name ap-0 --to whole");
-    succeeds(&cluster, "drain eu-0");
+    let regions = ["us-east", "us-west", "eu"];
+    for region in regions {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {region}-0"));
+    }
     cluster.kill("all").unwrap();
-    cluster.wipe("eu-spare-0").unwrap();
-    let printed = succeeds(&cluster, "restore --name eu-spare-0 --from whole");
-    assert!(cluster.data_dir("eu-spare-0").join("shard-0").exists(), "{printed}");
+    regions.iter().for_each(|it| cluster.wipe(&format!("{it}-spare-0")).map(drop).unwrap());
+    for node in cluster.nodes_and_spares().unwrap() {
+        succeeds(&cluster, &format!("restore --name {} --from whole --replace", node.name));
+    }
+    cluster.start("all").unwrap();
+    await_health(&cluster);
+    assert_eq!(call(&mut cluster.client("eu-spare-0"), "GET key"), Reply::bulk("kept"));
 }
 
 /// Once they have run, their silence looks like this node's own cut, in which its clock has no check.

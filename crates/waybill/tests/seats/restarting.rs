@@ -1,6 +1,8 @@
 //! `waybill restart` and `waybill upgrade`: to a later release and back, while slots move and nodes fail.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::thread;
@@ -71,6 +73,60 @@ fn restart_under_moves(cluster: &TestCluster) {
 fn await_all(cluster: &TestCluster) {
     let is_back = |it: &Value| it["state"] == "holding" || it["state"] == "spare";
     eventually("every node", || nodes(cluster).iter().all(is_back).then_some(()));
+}
+
+/// Restarts eu-0, and calls `meanwhile` between its two programs. The installed script begins with `line`.
+fn between_programs<T>(
+    (cluster, installed): &(TestCluster, Installed),
+    line: &str,
+    meanwhile: impl FnOnce() -> T,
+) -> T {
+    let gate = installed.0.path().join("gate");
+    installed.replace(&format!(
+        "{line}\nif [ $1 = node ]; then touch {gate:?}; while [ -e {gate:?} ]; do sleep 0.02; done; fi"
+    ));
+    thread::scope(|scope| {
+        scope.spawn(|| succeeds(cluster, "restart eu-0"));
+        eventually("the next program", || gate.exists().then_some(()));
+        let result = meanwhile();
+        fs::remove_file(&gate).unwrap();
+        result
+    })
+}
+
+/// Connects to the plain address of eu-0, and to that for cluster clients.
+fn dial_both(config: &cluster::Config) -> [std::io::Result<TcpStream>; 2] {
+    let node = &config.nodes[config.seat_of("eu-0", None).unwrap()];
+    [&node.client, node.cluster.as_ref().unwrap()]
+        .map(|it| TcpStream::connect(it.resolve().unwrap()))
+}
+
+#[test]
+fn clients_wait_at_both_addresses_while_their_node_restarts() {
+    let site = Installed::cluster(1);
+    let config = cluster::Config::load(&site.0.config_path()).unwrap();
+    for _ in 0..2 {
+        let sockets = between_programs(&site, EARLIER, || {
+            dial_both(&config)
+                .map(|it| it.and_then(|mut it| it.write_all(b"PING\r\n").map(|()| it)))
+        });
+        for socket in sockets {
+            let mut reply = [0; 7];
+            socket.unwrap().read_exact(&mut reply).unwrap();
+            assert_eq!(&reply, b"+PONG\r\n");
+        }
+    }
+}
+
+#[test]
+fn a_program_that_cannot_take_ports_over_finds_them_closed() {
+    let site = Installed::cluster(1);
+    let config = cluster::Config::load(&site.0.config_path()).unwrap();
+    let unaware = "[ $1 != takes-over ] || exit 2";
+    for (line, is_open) in [(EARLIER, true), (unaware, false), (EARLIER, true)] {
+        let dialled = between_programs(&site, line, || dial_both(&config).map(|it| it.is_ok()));
+        assert_eq!(dialled, [is_open; 2], "{line}");
+    }
 }
 
 #[test]

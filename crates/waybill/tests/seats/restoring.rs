@@ -174,7 +174,7 @@ fn a_spare_brings_back_no_file_that_was_applied_by_a_later_clock() {
 }
 
 /// A cluster whose file has had an archive since the first revision or the second, and a backup of the second.
-fn archived_cluster(store: &Path, since_revision: u32) -> (TestCluster, String) {
+pub fn archived_cluster(store: &Path, since_revision: u32) -> (TestCluster, String) {
     let table = format!("backup = {{ to = 'file://{}', log_every = '1s' }}", store.display());
     let [first, second] = [1, 2].map(|it| if it == since_revision { &table[..] } else { "" });
     let cluster = TestCluster::start_with(1, |it| (it.tls, it.settings) = (true, first.into()));
@@ -229,18 +229,15 @@ fn a_restore_with_a_new_store_keeps_the_rest_of_the_applied_file() {
 
 /// The copy has the very files with which the cluster itself would be restored.
 #[test]
-#[should_panic(expected = "the copy has the archive")]
-fn known_bug_a_copy_of_a_stopped_cluster_takes_up_an_archive_that_is_later_than_its_file() {
+fn a_copy_of_a_stopped_cluster_takes_up_no_archive_that_is_later_than_its_file() {
     let store = tempfile::tempdir().unwrap();
     let (cluster, _) = archived_cluster(store.path(), 2);
     cluster.kill("all").unwrap();
     assert!(!copy_is_archived(&cluster, "", "Restored"), "the copy has the archive");
 }
 
-/// The applied file tells only since when it has had its present store.
 #[test]
-#[should_panic(expected = "the copy has the archive")]
-fn known_bug_a_copy_of_a_stopped_cluster_takes_up_an_archive_that_has_moved() {
+fn a_copy_of_a_stopped_cluster_takes_up_no_archive_that_has_moved() {
     let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let table = format!("backup.to = 'file://{}'", old.path().display());
     let cluster = TestCluster::start_with(1, |it| (it.tls, it.settings) = (true, table.clone()));

@@ -122,16 +122,24 @@ fn limit_clients_on_all(cluster: &TestCluster, hosts: &Operator) {
     }
 }
 
-/// Such a file is taken for a copy of the hosts' in which the other edit was undone on purpose.
 #[test]
-#[should_panic(expected = "Revision 2 is in force")]
-fn known_bug_a_first_apply_that_has_one_edit_of_most_hosts_undoes_their_others() {
+fn a_first_apply_that_has_one_edit_of_most_hosts_undoes_none_of_their_others_unasked() {
     let cluster = start(1, 0, "");
     let hosts = Operator { path: cluster.config_path(), password: None };
     hosts.set("limits.max_memory = '2 GiB'");
     let operator = Operator::named(&cluster, "own");
     limit_clients_on_all(&cluster, &hosts);
     operator.runs("apply", 1, ": limits.max_clients");
+}
+
+#[test]
+fn a_first_apply_does_not_end_the_archive_that_the_hosts_were_formed_with_unasked() {
+    let store = tempfile::tempdir().unwrap();
+    let table = format!("backup.to = 'file://{}'", store.path().display());
+    let cluster = start(1, 0, &table);
+    let operator = Operator::named(&cluster, "own");
+    operator.replace(&table, "").runs("apply", 1, ": backup.to");
+    operator.runs("apply --undo-host-edits", 0, "NOTHING IS ARCHIVED");
 }
 
 #[test]

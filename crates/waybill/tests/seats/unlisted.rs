@@ -54,10 +54,20 @@ fn a_node_that_is_back_as_a_spare_has_its_saved_jobs_listed() {
 
 #[test]
 fn a_saved_job_is_not_listed_if_a_restore_has_undone_its_pop() {
+    assert_restore_undoes_the_second_pop("");
+}
+
+#[test]
+fn nor_is_it_after_a_restore_of_only_its_shard() {
+    assert_restore_undoes_the_second_pop("--shard 0");
+}
+
+fn assert_restore_undoes_the_second_pop(options: &str) {
     let cluster = stop_with_saved_jobs();
     cluster.kill("all").unwrap();
     for node in cluster.nodes().unwrap() {
-        succeeds(&cluster, &format!("restore --name {} --from whole --replace", node.name));
+        let command = format!("restore --name {} --from whole --replace {options}", node.name);
+        succeeds(&cluster, command.trim());
     }
     cluster.start("all").unwrap();
     let listed = await_listed(&cluster);

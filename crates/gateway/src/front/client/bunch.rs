@@ -3,16 +3,15 @@
 //! The requests stay in the input, and nothing behind them is parsed. So a bunch can be given up at any time, and
 //! is at any sign of trouble. Its reads then go one by one, each with its own retries and its own error.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use cluster::ShardId;
-use keyspace::{Command as Spec, Merge};
+use keyspace::Merge;
 use smallvec::SmallVec;
 
 use super::{Client, Life};
 use crate::front::connection::Vouching;
-use crate::front::quick::{self, PlainRead};
+use crate::front::quick::{self, AnsweredRead, PlainRead};
 use crate::grace::Departure;
 use crate::node::Node;
 use crate::pipeline::plan::{Piece, Plan};
@@ -38,10 +37,12 @@ pub struct Bunching {
 }
 
 struct Bunch {
-    /// Each read with where its key is, and then with its part and where it ends.
-    reads: Vec<(&'static Spec, Range<usize>)>,
+    reads: Vec<AnsweredRead>,
+    /// The part of each read, and where it ends.
     places: Vec<(usize, usize)>,
     given_up_at: Duration,
+    /// The shards tell only the work of all reads together.
+    work: u32,
 }
 
 impl Bunching {
@@ -51,6 +52,10 @@ impl Bunching {
 
     pub fn next_timeout(&self) -> Duration {
         self.open.as_ref().map_or(Duration::MAX, |it| it.given_up_at)
+    }
+
+    pub fn note_work(&mut self, work: u32) {
+        self.open.iter_mut().for_each(|it| it.work = it.work.saturating_add(work));
     }
 
     /// Input has come while commands were unanswered.
@@ -100,7 +105,7 @@ impl Client {
                 groups.push((shard, slot, Vec::with_capacity(READS_MIN * (end - start))));
             }
             groups[part].2.extend_from_slice(&input[start..end]);
-            reads.push((spec, key));
+            reads.push(AnsweredRead { spec, key, work: 0, has_failed: false });
             places.push((part, end));
             start = end;
         }
@@ -117,7 +122,8 @@ impl Client {
             plan.question = self.vouching.mark_at(self.bunching.tried_through).question;
         }
         self.pipeline.push(plan, Arrival::at(now));
-        self.bunching.open = Some(Box::new(Bunch { reads, places, given_up_at: now + IDLE_TICK }));
+        self.bunching.open =
+            Some(Box::new(Bunch { reads, places, given_up_at: now + IDLE_TICK, work: 0 }));
         true
     }
 
@@ -132,7 +138,7 @@ impl Client {
 
     /// Writes the replies up to the first that is missing.
     pub(super) fn end_bunch(&mut self, now: Duration, command: &Command, node: &mut Node) {
-        let Bunch { reads, places, .. } = *self.bunching.open.take().expect("it is open");
+        let Bunch { mut reads, places, work, .. } = *self.bunching.open.take().expect("it is open");
         let (Stage::Read(parts), true) = (command.stage(), self.life < Life::Draining) else {
             self.bunching.tried_through += BYTES_AFTER_FAILURE;
             return;
@@ -146,8 +152,11 @@ impl Client {
         for (part, end) in places {
             let Some(reply) = replies[part].next() else { break };
             self.output.push(reply, None);
+            reads[count].has_failed = reply.starts_with(b"-");
             (count, bytes) = (count + 1, end);
         }
+        let each = work / count.max(1) as u32;
+        reads[..count].iter_mut().for_each(|it| it.work = each);
         self.skip_answered(now, (&reads[..count], bytes), now - command.began(), &mut node.server);
     }
 }

@@ -4,6 +4,7 @@ use resp::{Args, ProtocolError, Reply};
 
 use super::Client;
 use crate::front::commands::{Action, preview};
+use crate::pipeline::plan::Reach;
 
 /// No limit on the number of arguments or keys refuses a command that has no more than this.
 const MODEST_ARGUMENTS: usize = 1024;
@@ -12,8 +13,15 @@ const MODEST_ARGUMENTS: usize = 1024;
 #[derive(Clone, Copy)]
 pub(super) enum Stake {
     StrictPipeline,
-    /// The later writes to this slot, if the reason is its size.
-    Slot(u16),
+    /// The writes behind it or its transaction, if the reason is its size or a lost watch. A read has no reach of its own.
+    Writes(Option<Reach>),
+}
+
+/// The command or the transaction that is being parsed.
+#[derive(Default)]
+pub(super) struct Request {
+    reach: Option<Reach>,
+    has_failed: bool,
 }
 
 impl Client {
@@ -31,24 +39,31 @@ impl Client {
             Err(ProtocolError::TooLarge { words, .. }) => words,
             _ => return None,
         };
-        preview::written_slot(words, self.profile.database).map(Stake::Slot)
+        Some(Stake::Writes(preview::reach(words, self.profile.database)))
     }
 
-    /// Ends a strict pipeline at a refusal. In another, returns the slot that must be fenced. A transaction fails at its `EXEC`.
+    /// Ends a strict pipeline at a refusal. In another, returns what must be fenced. A transaction fails at its `EXEC`.
     #[inline]
-    pub(super) fn review_refusal(&mut self, stake: Option<Stake>, action: &Action) -> Option<u16> {
+    pub(super) fn review_refusal(
+        &mut self,
+        stake: Option<Stake>,
+        action: &Action,
+    ) -> Option<Reach> {
         let error =
             if let Action::Reply(Reply::Error(it)) = action { Some(it.as_bytes()) } else { None };
         let is_final = !self.profile.transaction.is_open();
-        match stake.zip(error) {
-            Some((Stake::StrictPipeline, error)) if is_final && wire::is_refusal(error) => {
+        match stake? {
+            Stake::StrictPipeline if is_final && error.is_some_and(wire::is_refusal) => {
                 self.pipeline.end_strict_pipeline();
             }
-            Some((Stake::Slot(slot), error)) if wire::is_over_limit(error) => {
-                self.oversized.get_or_insert(slot);
+            Stake::StrictPipeline => {}
+            Stake::Writes(reach) => {
+                self.request.reach = self.request.reach.into_iter().chain(reach).reduce(Reach::and);
+                self.request.has_failed |= error.is_some_and(wire::is_over_limit)
+                    || self.profile.transaction.has_unanswered_watch();
             }
-            _ => {}
         }
-        self.oversized.take_if(|_| is_final).filter(|_| error.is_some())
+        let request = is_final.then(|| std::mem::take(&mut self.request))?;
+        request.reach.filter(|_| request.has_failed && error.is_some())
     }
 }

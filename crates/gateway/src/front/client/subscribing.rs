@@ -72,12 +72,7 @@ impl Client {
                                 })
                         }
                     };
-                    if self.hearing.admits(
-                        message,
-                        (origin.time, origin.rank),
-                        &self.profile,
-                        is_own,
-                    ) {
+                    if self.hearing.admits(message, origin, &self.profile, is_own) {
                         node.shards.show(|view| self.pipeline.raise_floor(origin.time, view));
                         self.output.push_message(words, payload, protocol);
                     }
@@ -95,6 +90,10 @@ impl Client {
             node.pubsub.remove(self.profile.id);
         }
         self.is_subscriber = node.pubsub.subscriber(self.profile.id).is_some();
+        if self.is_subscriber && self.profile.entrance == Entrance::Cluster {
+            node.notified.begin(now, &node.server.config, &node.shards, &mut node.pubsub);
+            node.pubsub.review_listener(self.profile.id);
+        }
         node.pubsub.report(now, &mut node.shards);
     }
 }

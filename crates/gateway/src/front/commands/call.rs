@@ -7,6 +7,7 @@ use resp::{Args, Reply};
 use crate::event::Attempt;
 use crate::front::connection::Profile;
 use crate::node::pubsub::PubSub;
+use crate::node::readers::roster::Roster;
 use crate::node::server::Server;
 use crate::pipeline::plan::{DataCommand, Plan, Planned, Planner, Work};
 use crate::shards::Shards;
@@ -17,6 +18,7 @@ pub struct Call<'a> {
     pub server: &'a mut Server,
     pub shards: &'a Shards,
     pub pubsub: &'a mut PubSub,
+    pub readers: &'a Roster,
 }
 
 impl Call<'_> {

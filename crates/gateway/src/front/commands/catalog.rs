@@ -148,7 +148,7 @@ fn info(command: Description) -> Reply {
     let (first, last, step) = match command.key_spec {
         KeySpec::Range { first, last, step } => (first as i64, last as i64, step as i64),
         KeySpec::DestinationAndCounted | KeySpec::Sort | KeySpec::Radius(_) => (1, 1, 1),
-        KeySpec::Leases => (1, 2, 1),
+        KeySpec::Leases { .. } => (1, 2, 1),
         KeySpec::None | KeySpec::Counted { .. } | KeySpec::CountedPairs | KeySpec::Streams(_) => {
             (0, 0, 0)
         }

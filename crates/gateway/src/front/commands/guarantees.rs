@@ -46,7 +46,7 @@ pub fn hold(call: &mut Call, args: &[Bytes]) -> Handled {
 pub fn once(call: &mut Call, args: &[Bytes]) -> Handled {
     let mut command = match DataCommand::recognise(args[2..].into()) {
         Recognised::Data(command) if command.role() == Role::ReadWrite => command,
-        Recognised::Malformed(reply) => return Err(reply),
+        Recognised::Malformed(_, reply) => return Err(reply),
         _ => return Err(Reply::error("ERR WB.ONCE takes a command that writes to named keys")),
     };
     super::permissions::check_data(call.profile, &command)?;

@@ -15,7 +15,7 @@ use crate::words::{help, is, misused};
 /// The newest Redis all of whose data types we have. Clients choose their commands by it.
 pub const REDIS_VERSION: &str = "7.4.0";
 
-const SECTIONS: [&str; 10] = [
+const SECTIONS: [&str; 12] = [
     "Server",
     "Clients",
     "Memory",
@@ -23,18 +23,27 @@ const SECTIONS: [&str; 10] = [
     "Stats",
     "Replication",
     "CPU",
+    "Commandstats",
     "Errorstats",
+    "Latencystats",
     "Cluster",
     "Keyspace",
 ];
 
+/// As in Redis, these long ones come only if they are named, or with `ALL`.
+const LONG_SECTIONS: [&str; 2] = ["Commandstats", "Latencystats"];
+
 pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
     let is_asked = |name| args[1..].iter().any(|word| is(word, name));
-    let wants_all = args.len() == 1 || ["all", "default", "everything"].into_iter().any(is_asked);
+    let wants_all = ["all", "everything"].into_iter().any(is_asked);
+    let wants_default = args.len() == 1 || is_asked("default");
+    let is_wanted = |name: &&'static str| {
+        wants_all || wants_default && !LONG_SECTIONS.contains(name) || is_asked(name)
+    };
     let extra =
         call.server.node_info.iter().map(|(name, _)| *name).filter(|it| !SECTIONS.contains(it));
     let mut text = String::new();
-    for section in SECTIONS.into_iter().chain(extra).filter(|name| wants_all || is_asked(name)) {
+    for section in SECTIONS.into_iter().chain(extra).filter(is_wanted) {
         let gap = if text.is_empty() { "" } else { "\r\n" };
         _ = write!(text, "{gap}# {section}\r\n");
         let given = call.server.node_info.iter().filter(|(name, _)| *name == section);
@@ -46,6 +55,11 @@ pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
         }
         for (code, count) in call.server.errors.by_code().filter(|_| section == "Errorstats") {
             _ = write!(text, "errorstat_{code}:count={count}\r\n");
+        }
+        match section {
+            "Commandstats" => call.server.calls.write_commandstats(&mut text),
+            "Latencystats" => call.server.calls.write_latencystats(&mut text),
+            _ => {}
         }
         given.iter().for_each(|(name, value)| _ = write!(text, "{name}:{value}\r\n"));
     }
@@ -67,6 +81,8 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
         "Clients" => &[
             ("connected_clients", &stats.clients),
             ("blocked_clients", &stats.usage.blocked_clients),
+            ("gateways", &(1 + call.readers.count())),
+            ("lent_clients", &call.readers.lent()),
             ("tracking_clients", &tracking_clients),
             ("pubsub_clients", &call.pubsub.subscribers()),
             ("pubsub_backlog_bytes", &call.pubsub.backlog_bytes()),
@@ -93,8 +109,11 @@ fn own_fields(section: &str, call: &Call) -> Vec<(&'static str, String)> {
             ("tracking_total_prefixes", &tracked_prefixes),
             ("refused_commands", &stats.refused),
             ("unknown_outcomes", &stats.unknown),
+            ("hang_ups_on_held_writes", &stats.held_hang_ups.count()),
+            ("failed_kept_pushes", &stats.failed_kept_pushes.count()),
             ("redirected_commands", &0),
             ("forwarded_cluster_commands", &stats.forwarded),
+            ("client_loans", &stats.loans),
             ("batch_resends", &stats.resends),
         ],
         "Replication" => &[("role", &"master"), ("connected_slaves", &0)],
@@ -141,6 +160,7 @@ pub fn config(call: &mut Call, args: &[Bytes]) -> Handled {
         // The other counters are also metrics, which must never fall.
         [verb] if is(verb, "resetstat") => {
             call.server.errors = Default::default();
+            call.server.calls.reset();
             Ok(Reply::OK.into())
         }
         [verb] if is(verb, "help") => Ok(help("CONFIG", VERBS).into()),

@@ -30,6 +30,7 @@ use keyspace::Scope;
 use resp::{Args, Reply};
 
 use crate::front::connection::Transaction;
+use crate::node::calls::Row;
 use crate::node::topology::Topology;
 use crate::pipeline::plan::{DataCommand, Recognised};
 use crate::pipeline::scan;
@@ -56,8 +57,20 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
         tracker.begin_request(&args[0]);
     }
     let handled = match DataCommand::recognise(args) {
-        Recognised::Data(command) => return interpret_data(call, command),
-        Recognised::Malformed(error) => Err(login::refuse_stranger(call.profile).unwrap_or(error)),
+        Recognised::Data(command) => {
+            let action = interpret_data(call, command);
+            if let (Action::Reply(Reply::Error(_)), Some(row)) = (&action, call.profile.last_row) {
+                call.server.calls.note_rejection(row);
+            }
+            return action;
+        }
+        Recognised::Malformed(spec, error) => {
+            if let Some(row) = spec.map(row_of) {
+                call.server.calls.note(row);
+                call.server.calls.note_rejection(row);
+            }
+            Err(login::refuse_stranger(call.profile).unwrap_or(error))
+        }
         Recognised::Other(args) => interpret_local(call, args, is_idle),
     };
     handled.unwrap_or_else(|error| call.profile.transaction.spoil(error).into())
@@ -65,7 +78,8 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 
 #[inline]
 fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
-    if let Some(row) = row_in_catalog(&command) {
+    call.profile.last_row = row_in_catalog(&command);
+    if let Some(row) = call.profile.last_row {
         call.server.calls.note(row);
         let has_verb = command.spec().is_some_and(|it| it.has_subcommands);
         let verb = command.args().get(1).filter(|_| has_verb);
@@ -141,10 +155,16 @@ fn show_to_monitors(call: &mut Call, args: &[Bytes]) {
 }
 
 #[inline]
-fn row_in_catalog(command: &DataCommand) -> Option<usize> {
-    let row = command.spec().and_then(|spec| keyspace::commands().element_offset(spec));
-    // The catalog begins with that table. The few data commands that it lacks are rarely sent.
-    row.or_else(|| catalog().position(|it| is(&command.args()[0], it.name)))
+fn row_in_catalog(command: &DataCommand) -> Option<Row> {
+    // The few data commands that have no row in the keyspace's table are rarely sent.
+    let by_name = || catalog().position(|it| is(&command.args()[0], it.name)).map(|it| it as Row);
+    command.spec().map(row_of).or_else(by_name)
+}
+
+/// The catalog begins with the keyspace's table.
+#[inline]
+pub fn row_of(spec: &'static keyspace::Command) -> Row {
+    keyspace::commands().element_offset(spec).expect("it is a row") as Row
 }
 
 /// An `Err` also spoils the open transaction.
@@ -169,7 +189,14 @@ fn interpret_local(call: &mut Call, args: Args, is_idle: bool) -> Result<Action,
             show_to_monitors(call, &args);
         }
         // These commands end the catalog.
-        call.server.calls.note(call.server.calls.rows() - COMMANDS.len() + row);
+        let row = (call.server.calls.rows() - COMMANDS.len() + row) as Row;
+        call.profile.last_row = Some(row);
+        call.server.calls.note(row);
+        match &handled {
+            Err(_) => call.server.calls.note_rejection(row),
+            Ok(Action::Reply(Reply::Error(_))) => call.server.calls.note_failure(row),
+            Ok(_) => {}
+        }
     }
     handled
 }

@@ -7,7 +7,7 @@ use wire::{FunctionCommand, LedgerCommand, ScriptCommand};
 
 use super::{info, notifications};
 use crate::front::connection::Profile;
-use crate::pipeline::plan::routing_slot;
+use crate::pipeline::plan::{Reach, routing_slot};
 use crate::shards::Shards;
 use crate::words::is;
 
@@ -31,12 +31,23 @@ pub fn is_write(args: &[Bytes]) -> bool {
     }
 }
 
-/// The slot by which its first key is routed, if it is a write. A word that the parser has skipped is empty, and no key.
-pub fn written_slot(args: &[Bytes], database: Database) -> Option<u16> {
+/// What it may change, if it is a write. A word that the parser has skipped is empty, and may have been any key.
+pub fn reach(args: &[Bytes], database: Database) -> Option<Reach> {
     let args = if is(&args[0], "wb.once") && args.len() > 2 { &args[2..] } else { args };
     let spec = keyspace::lookup(&args[0])
         .filter(|it| it.access == Access::Write && keyspace::fits_arity(it.arity, args))?;
-    spec.keys(args).first().filter(|it| !it.is_empty()).map(|it| routing_slot(database, it))
+    let saves = spec.saves();
+    let of_key = |key: &[u8]| {
+        let is_known = !key.is_empty() || database.is_undivided();
+        Reach { slot: is_known.then(|| routing_slot(database, key)), saves }
+    };
+    match &spec.keys(args)[..] {
+        // The number of its keys has been skipped.
+        [] if spec.group == Group::Scripting && args[2].is_empty() => Some(of_key(b"")),
+        // Its only key is itself too large, so no other command can name it.
+        [key] if key.is_empty() && args[1].is_empty() => None,
+        keys => keys.iter().map(|key| of_key(key)).reduce(Reach::and),
+    }
 }
 
 /// Whether its meaning depends on what this node, which has just started, has yet to hear from a shard: which shards
@@ -59,6 +70,22 @@ pub fn is_premature(args: &[Bytes], profile: &Profile, shards: &Shards) -> bool 
         args.len() > 2 && depends_on_shards(&args[2..])
     } else {
         depends_on_shards(args)
+    }
+}
+
+/// Whether it looks at the whole node, and if so, whether it needs the connections themselves or only their counts.
+pub fn needs_roll_call(args: &[Bytes], profile: &Profile) -> Option<bool> {
+    let is_admin = profile.role()? == cluster::Role::Admin;
+    let is_any = |word: &[u8], names: &[&str]| names.iter().any(|name| is(word, name));
+    match args {
+        [name, ..] if is_any(name, &["info", "slowlog"]) => Some(false),
+        [name] if is(name, "monitor") && is_admin => Some(true),
+        [name, verb] if is(name, "config") && is(verb, "resetstat") => Some(false),
+        [name, verb, options @ ..] if is(name, "client") => {
+            let redirects = is(verb, "tracking") && options.iter().any(|it| is(it, "redirect"));
+            (redirects || is_admin && is_any(verb, &["list", "kill"])).then_some(true)
+        }
+        _ => None,
     }
 }
 

@@ -148,7 +148,7 @@ impl Needs {
             Ok(ScriptCommand::Eval(eval)) => {
                 let slot = eval.keys.first().filter(|_| grant.is_confined).map(|key| slot_of(key));
                 let shard = map.owner(slot.unwrap_or(database.slots().start));
-                grant.is_full = call.shards.get(shard).is_full() && !self.books_job;
+                grant.is_full = call.shards.get(shard).is_full_for(database) && !self.books_job;
                 let area =
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));

@@ -135,9 +135,11 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("shard query", "Searches a shard's history of removed items, for `waybill history` and `waybill lost`."),
     row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
         .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
-    row(OURS, "wb.hotkeys", 1, Refused, hot_keys).needs(Some(Role::Admin))
-        .doc("", "Lists the keys that this node's clients name most, each with its database, its \
-             slot, and its reads and writes a second."),
+    row(OURS, "wb.hotkeys", -1, Refused, hot_keys).needs(Some(Role::Admin))
+        .doc("[WORK | QUEUES]", "Lists the keys that this node's clients name most, each with its database, its \
+             slot, and its reads and writes a second. `WORK` lists those that cost most, with their microseconds \
+             of work a second and their main user instead. `QUEUES` lists the busiest queues of this node's \
+             replicas, each with its database and what reports call it."),
     row(OURS, "wb.ledger", 2, Refused, super::ledger::keys_of_shard).alone()
         .doc("shard", "Is `WB.UNCLAIMED` with no key, for one shard."),
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
@@ -162,8 +164,21 @@ fn command(_: &mut Call, args: &[Bytes]) -> Handled {
     catalog::command(&Vec::from_iter(catalog()), args).map(Action::Reply)
 }
 
-fn hot_keys(call: &mut Call, _: &[Bytes]) -> Handled {
-    Ok(call.server.sampler.load().hot_keys().into())
+fn hot_keys(call: &mut Call, args: &[Bytes]) -> Handled {
+    use resp::Reply;
+    let queue = |it: &crate::QueueName| {
+        let (name, alias) = (Reply::bulk(it.name.clone()), Reply::bulk(it.alias.clone()));
+        Reply::Array(vec![name, Reply::Integer(it.database.into()), alias])
+    };
+    let reply = match &args[1..] {
+        [] => call.server.sampler.load().hot_keys(),
+        [word] if crate::words::is(word, "work") => call.server.sampler.load().costly_keys(),
+        [word] if crate::words::is(word, "queues") => {
+            Reply::Array(call.server.queue_names.iter().map(queue).collect())
+        }
+        _ => keyspace::errors::SYNTAX,
+    };
+    Ok(reply.into())
 }
 
 fn monitor(call: &mut Call, _: &[Bytes]) -> Handled {

@@ -38,13 +38,11 @@ impl Handed {
         if is_watched || commands().any(may_take_job) {
             return;
         }
-        let (mut screen, mut pushes_elsewhere) = (Screen::default(), false);
+        let mut screen = Screen::default();
         for (_, args) in commands().filter(|it| it.0.is_some_and(|it| it.pushes.is_some())) {
             if patterns.iter().any(|it| args[1] == it || glob_matches(it.as_bytes(), &args[1])) {
                 screen.keys.push(args[1].clone());
                 screen.handed_back.extend(args[2..].iter().filter_map(|item| self.find(item)));
-            } else {
-                pushes_elsewhere = true;
             }
         }
         if !screen.keys.is_empty() {
@@ -55,8 +53,6 @@ impl Handed {
             plan.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
             if let Some(change) = &mut plan.change {
                 change.memory.get_or_insert(Memory::Items);
-                // A library's other writes beside such a push keep its books, and may run again.
-                change.is_remembered_in_part = pushes_elsewhere;
             }
         }
     }

@@ -3,35 +3,48 @@
 use wire::Time;
 
 use super::Profile;
+use crate::node::pubsub::Origin;
 
 /// How far a subscriber has come in the order of all messages.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Hearing {
-    /// The time and the rank of the last one that it got.
-    After(Time, u64),
+    /// The time and the rank of the last message that it got, and the time of its latest notification.
+    After { message: (Time, u64), notification: Time },
     /// One has come late, from a shard that was passed over. It can be neither sent nor skipped.
     OutOfOrder,
 }
 
 impl Hearing {
-    pub const START: Hearing = Hearing::After(Time::ZERO, 0);
+    pub const START: Hearing =
+        Hearing::After { message: (Time::ZERO, 0), notification: Time::ZERO };
 
     /// `is_own` says whether its address sends the notification of a key.
     pub fn admits(
         &mut self,
         (channel, payload): (&[u8], &[u8]),
-        (time, rank): (Time, u64),
+        Origin { time, rank, is_overtaken, .. }: Origin,
         profile: &Profile,
         is_own: impl Fn(&[u8]) -> bool,
     ) -> bool {
-        let Hearing::After(last_time, last_rank) = *self else { return false };
-        // A key's notifications from one shard keep their order however late they come.
-        if let Some((database, key)) = keyspace::notified_key(channel, payload) {
-            return is_own(key) && profile.may_access(database, key);
+        let Hearing::After { message, notification } = self else { return false };
+        let is_late = match keyspace::notified_key(channel, payload) {
+            Some((database, key)) if !is_own(key) || !profile.may_access(database, key) => {
+                return false;
+            }
+            // A notification need only keep its place among those of its key.
+            Some(_) => {
+                *notification = time.max(*notification);
+                is_overtaken && time < *notification
+            }
+            None => {
+                let (last_time, last_rank) = std::mem::replace(message, (time, rank));
+                // A message outside a run has no rank.
+                time < last_time || time == last_time && (1..last_rank).contains(&rank)
+            }
+        };
+        if is_late {
+            *self = Hearing::OutOfOrder;
         }
-        // A message outside a run has no rank.
-        let is_late = time < last_time || time == last_time && (1..last_rank).contains(&rank);
-        *self = if is_late { Hearing::OutOfOrder } else { Hearing::After(time, rank) };
         !is_late
     }
 }
@@ -65,7 +78,7 @@ mod tests {
             ("news", "other", true),
         ] {
             let message = (channel.as_bytes(), payload.as_bytes());
-            let admits = hearing.admits(message, (Time::ZERO, 0), &profile, |_| true);
+            let admits = hearing.admits(message, Origin::default(), &profile, |_| true);
             assert_eq!(admits, is_heard, "{channel} {payload}");
         }
     }

@@ -203,9 +203,9 @@ impl Input {
     }
 
     /// Call this after parsing. If a socket that was left unread must be read again, returns true.
-    /// It is read at least until `awaited_bytes` are unparsed.
-    pub fn end_turn(&mut self, now: Duration, awaited_bytes: usize) -> bool {
-        self.backlog_max = BACKLOG_BYTES.max(awaited_bytes);
+    /// It is read at least until `awaited_bytes` are unparsed, and beyond that only if it `may_read_ahead`.
+    pub fn end_turn(&mut self, now: Duration, awaited_bytes: usize, may_read_ahead: bool) -> bool {
+        self.backlog_max = awaited_bytes.max(if may_read_ahead { BACKLOG_BYTES } else { 0 });
         if self.peak_bytes > LARGE_BUFFER_BYTES && self.buffer.len() < self.peak_bytes / 4 {
             self.renew_buffer();
         }
@@ -242,7 +242,7 @@ mod tests {
         input.receive(Duration::ZERO, request.as_bytes());
         let mut args = input.next(Limits::default()).unwrap().0.unwrap();
         assert!(input.next(Limits::default()).is_none());
-        input.end_turn(Duration::ZERO, 0);
+        input.end_turn(Duration::ZERO, 0, true);
 
         let message = args.pop().unwrap();
         drop(args);

@@ -14,6 +14,7 @@ use super::tracker::Tracker;
 use super::transaction::Transaction;
 use crate::config::Config;
 use crate::event::{ClientId, Entrance};
+use crate::node::calls::Row;
 
 /// Each node shows ids from a range of its own. So an id that a balancer takes to another node names nobody there.
 const IDS_PER_NODE: i64 = 1_000_000_000_000;
@@ -99,6 +100,8 @@ pub struct Profile {
     /// How many commands it has sent, and the last one's name and subcommand.
     pub commands: u64,
     pub last_command: (&'static str, SmallVec<[u8; 16]>),
+    /// The row in the catalog of the last one that was interpreted.
+    pub last_row: Option<Row>,
 }
 
 impl Profile {
@@ -138,6 +141,7 @@ impl Profile {
             is_monitor: false,
             commands: 0,
             last_command: ("NULL", SmallVec::new()),
+            last_row: None,
         }
     }
 

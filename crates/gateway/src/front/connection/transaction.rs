@@ -23,6 +23,8 @@ pub struct Transaction {
     watched_databases: u16,
     /// A `WATCH` failed, so `EXEC` cannot tell whether a watched key has changed.
     has_lost_watch: bool,
+    /// That was for a fault, and not for the client's mistake.
+    has_unanswered_watch: bool,
     /// Present between `MULTI` and `EXEC`.
     queued: Option<Queued>,
 }
@@ -56,6 +58,11 @@ impl Transaction {
         self.queued.as_ref().map(|queued| queued.commands.len() + queued.splice.len())
     }
 
+    /// Those of them that need a shard.
+    pub fn commands(&self) -> &[DataCommand] {
+        self.queued.as_ref().map_or(&[], |queued| &queued.commands)
+    }
+
     /// The memory that it holds, roughly.
     pub fn bytes(&self) -> usize {
         let queued = self.queued.as_ref();
@@ -77,6 +84,16 @@ impl Transaction {
     /// A client that pipelines past a failed `WATCH` must not get an unguarded transaction.
     pub fn lose_watch(&mut self) {
         self.has_lost_watch = true;
+    }
+
+    /// The same, for a `WATCH` that its shard has not answered. The transaction then counts as a failed write.
+    pub fn lose_watch_to_fault(&mut self) {
+        (self.has_lost_watch, self.has_unanswered_watch) = (true, true);
+    }
+
+    #[inline]
+    pub fn has_unanswered_watch(&self) -> bool {
+        self.has_unanswered_watch
     }
 
     pub fn open(&mut self) {

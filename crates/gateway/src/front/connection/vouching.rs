@@ -50,6 +50,13 @@ impl Vouching {
         *self.marks.iter().find(|it| it.end >= end).expect("all input is marked")
     }
 
+    /// The next command ends at this position, so the marks before that cover none. If they stayed, its own could be the
+    /// newest, which each further input replaces.
+    #[inline]
+    pub fn forget_marks_before(&mut self, end: u64) {
+        self.marks.retain(|it| it.end >= end);
+    }
+
     #[inline]
     pub fn is_needed_by_reads(allows_stale_reads: bool, shards: &Shards) -> bool {
         !allows_stale_reads && Rule::ReadsNeedWitnesses.is_kept() && !shards.witnesses().is_off()

@@ -10,6 +10,8 @@ use resp::Reply;
 use wire::{Publication, Time};
 
 use super::census::Version;
+use super::feed::Popped;
+use super::offers::Sender;
 
 /// Roughly the memory of a message or an answer beside its bytes, and of one place in an inbox.
 const OVERHEAD_BYTES: usize = 256;
@@ -40,11 +42,14 @@ pub struct Part {
 }
 
 /// Where a message was published, and its place in the order.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Origin {
     pub shard: ShardId,
     pub time: Time,
     pub rank: u64,
+    /// It is a late notification, and a later one of its key may have been released.
+    pub is_overtaken: bool,
+    pub sender: Sender,
 }
 
 pub struct Message {
@@ -107,9 +112,14 @@ impl Bundle {
 }
 
 impl Message {
-    pub fn new(shard: ShardId, publication: Publication) -> Message {
-        let Publication { time, rank, is_sharded, channel, payload } = publication;
-        Message { origin: Origin { shard, time, rank }, is_sharded, channel, payload }
+    pub fn new(Popped { shard, message, is_overtaken }: Popped, sender: Sender) -> Message {
+        let Publication { time, rank, is_sharded, channel, payload, .. } = message;
+        Message {
+            origin: Origin { shard, time, rank, is_overtaken, sender },
+            is_sharded,
+            channel,
+            payload,
+        }
     }
 
     pub fn bytes(&self) -> usize {

@@ -60,9 +60,12 @@ impl Subscriber {
         self.names[kind as usize].keys()
     }
 
-    pub fn has_prefix(&self, kind: TopicKind, prefix: &'static [u8]) -> bool {
-        let next = self.names[kind as usize].range(Bytes::from_static(prefix)..).next();
-        next.is_some_and(|(name, _)| name.starts_with(prefix))
+    pub fn is_notified(&self) -> bool {
+        const PREFIX: &[u8] = b"__key";
+        [TopicKind::Channel, TopicKind::Pattern].into_iter().any(|kind| {
+            let next = self.names[kind as usize].range(Bytes::from_static(PREFIX)..).next();
+            next.is_some_and(|(name, _)| name.starts_with(PREFIX))
+        })
     }
 
     pub fn has_subscriptions(&self) -> bool {

@@ -185,6 +185,13 @@ impl Tracking {
         }
     }
 
+    /// The same for requests that have committed in all their slots at once.
+    pub fn note_committed(&mut self, endings: &[crate::shards::Ending]) {
+        for key in endings.iter().flat_map(|it| &it.keys) {
+            self.invalidate(key_id(&Database::ZERO.qualify(key)));
+        }
+    }
+
     /// A link has opened, so its replica knows of no registration.
     pub fn note_link_up(&mut self, replica: ReplicaId, shards: &mut Shards) {
         if self.registrations.get(&replica.shard).is_some_and(|it| it.replica == replica) {

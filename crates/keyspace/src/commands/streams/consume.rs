@@ -127,8 +127,10 @@ impl Reading<'_> {
     fn claim(&mut self, least_idle: u64) {
         for (since, id) in self.group.line() {
             let idle = self.now.saturating_sub(since);
-            if idle < least_idle || !self.page.has_room(self.db) {
+            if idle < least_idle {
                 return;
+            } else if !self.page.has_room(self.db) {
+                return self.claim_behind_deleted(least_idle);
             }
             let deliveries = self.group.pending(id).expect("it is in line").deliveries;
             match self.stream.find(id, self.db.meter()) {
@@ -141,6 +143,27 @@ impl Reading<'_> {
                     self.delivery.passed_over.push(id);
                 }
             }
+        }
+    }
+
+    /// Looks for one idle entry if the page was spent on deleted ones. It goes by id, and so steps over any run of those at once.
+    fn claim_behind_deleted(&mut self, least_idle: u64) {
+        if !self.db.meter().level().reaches(level::Level::FOURTH) || !self.page.spare_one(self.db) {
+            return;
+        }
+        let mut from = Some(StreamId::MIN);
+        while let Some(first) = from.filter(|_| self.page.may_search(self.db))
+            && let Some(record) =
+                self.stream.ascending(first, StreamId::MAX, self.db.meter()).next()
+            && let Some((id, pending)) = self.group.pending_from(record.id()).next()
+        {
+            self.db.charge_request(self.db.prices().lookup());
+            let idle = self.now.saturating_sub(pending.since);
+            if id == record.id() && idle >= least_idle {
+                self.show(record, idle, pending.deliveries);
+                return self.delivery.assigned.push((id, one_more(pending.deliveries)));
+            }
+            from = if id == record.id() { id.next() } else { Some(id) };
         }
     }
 

@@ -14,6 +14,7 @@ use crate::value::{Stream, StreamId};
 use bytes::Bytes;
 use cluster::Database;
 use resp::Reply;
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// Marks a resumption. As in Redis, a reader that has waited passes over a key that has become
@@ -190,25 +191,40 @@ pub fn resumption(
     })
 }
 
-/// A stream as the request that added to it left it. Redis answers blocked readers at that moment.
+/// The entries that a request added to a stream, as it left them. Redis answers blocked readers at that moment.
 pub struct Glimpse {
     /// It is qualified by its database.
     key: Bytes,
-    stream: Stream,
+    entries: Entries,
+    /// The id of the entry that stood before them, if any did.
+    previous: Option<StreamId>,
     /// The id of its last entry.
     pub newest: StreamId,
 }
 
+enum Entries {
+    /// To share them would make the next `XADD` copy a whole block.
+    Appended(Box<[u8]>),
+    /// The request stored the stream whole, and its blocks are shared.
+    All(Box<Stream>),
+}
+
 impl Glimpse {
-    /// Absent unless the qualified key is a stream with an entry above `after`.
-    pub(crate) fn of(db: &mut Reader, key: &Bytes, after: StreamId) -> Option<Glimpse> {
+    /// About what one takes beside its key and entries, with its keeper's lists.
+    const OVERHEAD: usize = 256;
+
+    /// See [`crate::Keyspace::glimpse`].
+    pub(crate) fn of(db: &mut Reader, key: &Bytes, after: Option<StreamId>) -> Option<Glimpse> {
         let stream = read(db, Database::of_qualified(key).1).ok()??;
         let newest = stream.unmetered().next_back()?.id();
-        (newest > after).then(|| Glimpse {
-            key: key.clone(),
-            stream: stream.only_entries(),
-            newest,
-        })
+        let entries = match after {
+            Some(after) if newest <= after => return None,
+            Some(after) => Entries::Appended(stream.copy_above(after)),
+            None => Entries::All(Box::new(stream.only_entries())),
+        };
+        let mut ids = stream.unmetered().rev().map(|it| it.id());
+        let previous = after.and_then(|after| ids.find(|&id| id <= after));
+        Some(Glimpse { key: key.clone(), entries, previous, newest })
     }
 
     /// As in [`Resumption::cursors`].
@@ -216,31 +232,59 @@ impl Glimpse {
         position_of(&self.key)
     }
 
-    /// Absent if this resumption would have found nothing in it.
-    pub fn entries_for<'a>(&'a self, database: Database, args: &'a [Bytes]) -> Option<Owed<'a>> {
-        let request = Request::parse(args, Form::Alone).ok()?;
-        let mut named = request.keys.iter().zip(request.ids);
-        let (key, id) = named.find(|(key, _)| *database.qualify(key) == *self.key)?;
-        let first = ids::exact(id).ok()?.next().filter(|&it| it <= self.newest)?;
-        Some(Owed { key, stream: &self.stream, first, count: request.most_entries() })
+    /// The memory that it keeps once its stream is gone.
+    pub fn bytes(&self) -> usize {
+        let entries = match &self.entries {
+            Entries::Appended(copy) => copy.len(),
+            Entries::All(stream) => size_of::<Stream>() + stream.items().size(),
+        };
+        Glimpse::OVERHEAD + self.key.len() + entries
     }
 }
 
-/// The entries that a reader would have got at the moment of a [`Glimpse`].
-pub struct Owed<'a> {
+/// Where a resumption reads on in one of its streams.
+pub struct Bookmark<'a> {
     key: &'a Bytes,
-    stream: &'a Stream,
+    qualified: Cow<'a, [u8]>,
     first: StreamId,
     count: usize,
 }
 
-impl Owed<'_> {
-    /// Absent if the reader's `present` reply has them all. It has no more than the usual limit on work allows.
-    pub fn reply_unless_in(self, present: &Reply) -> Option<Reply> {
+impl<'a> Bookmark<'a> {
+    pub fn all_of(database: Database, args: &'a [Bytes]) -> Vec<Bookmark<'a>> {
+        let request = Request::parse(args, Form::Alone).unwrap_or_default();
+        let bookmark = |(key, id): (&'a Bytes, &Bytes)| {
+            let (first, count) = (ids::exact(id).ok()?.next()?, request.most_entries());
+            Some(Bookmark { key, qualified: database.qualify(key), first, count })
+        };
+        request.keys.iter().zip(request.ids).filter_map(bookmark).collect()
+    }
+
+    /// As in [`Resumption::cursors`].
+    pub fn stream(&self) -> u64 {
+        position_of(&self.qualified)
+    }
+
+    /// Whether its reader would have found something at the moment of the glimpse.
+    pub fn finds_any_in(&self, glimpse: &Glimpse) -> bool {
+        self.first <= glimpse.newest && *self.qualified == *glimpse.key
+    }
+
+    /// What its reader would have got then, unless the `present` reply has all of that. It has no more than the usual
+    /// limit on work allows.
+    pub fn reply_unless_in(&self, present: &Reply, glimpse: &Glimpse) -> Option<Reply> {
+        // The reader would skip an earlier entry, whose own glimpse is forgotten or was taken in another shard.
+        if glimpse.previous >= Some(self.first) {
+            return None;
+        }
+        let stream = match &glimpse.entries {
+            Entries::Appended(copy) => &Stream::of_copy(copy),
+            Entries::All(stream) => stream,
+        };
         let (key, count, meters) =
             (Reply::bulk(self.key), self.count, [(); 2].map(|()| Meter::default()));
         let [scanned, records] =
-            meters.each_ref().map(|it| self.stream.ascending(self.first, StreamId::MAX, it));
+            meters.each_ref().map(|it| stream.ascending(self.first, StreamId::MAX, it));
         let streams = if let Reply::Keyed(streams) = present { &streams[..] } else { &[] };
         let mut found = streams.iter().filter(|it| it.0 == key).flat_map(|it| items_of(&it.1));
         // A stream that was made anew may have another entry under the same id.

@@ -3,6 +3,7 @@
 mod acks;
 mod claims;
 mod consume;
+pub mod doubts;
 mod follow;
 mod group_info;
 mod groups;
@@ -19,13 +20,13 @@ mod writes;
 pub use acks::{xack, xackdel, xdelex};
 pub use claims::{xautoclaim, xclaim, xnack};
 pub use consume::{needs_of_consumer, xreadgroup};
-pub use follow::{Form, Glimpse, Resumption, first_key_at, resumption, timeout, xread};
+pub use follow::{Bookmark, Form, Glimpse, Resumption, first_key_at, resumption, timeout, xread};
 pub use groups::xgroup;
 pub use idempotence::{Sender, xcfgset};
 pub use info::xinfo;
 pub use pending::xpending;
 pub use ranges::{xlen, xrange, xrevrange};
-pub use writes::{xadd, xdel, xsetid, xtrim};
+pub use writes::{adds_without_trimming, xadd, xdel, xsetid, xtrim};
 
 use crate::access::{Place, Reader, Writer};
 use crate::meter::Meter;

@@ -185,6 +185,18 @@ impl ConsumerGroup {
         self.put(id, owner, Pending { owner: None, since, deliveries, turn: Some(self.turns) });
     }
 
+    /// As [`ConsumerGroup::assign`], for a pending entry of which only the date changes.
+    pub fn redate(&mut self, id: StreamId, change: impl FnOnce(u64) -> u64) {
+        let Some(pending) = self.pending.get_mut(id) else { return };
+        self.turns = self.turns.wrapping_add(1);
+        if let Some(turn) = pending.turn.replace(self.turns) {
+            self.line.remove(pending.since, &InLine::new(turn, id).0);
+        }
+        pending.since = change(pending.since);
+        let place = InLine::new(self.turns, id);
+        self.line.insert(pending.since, &place.0, place.clone());
+    }
+
     /// Takes a pending entry out of the line, since the entry itself is gone.
     pub fn pass_over(&mut self, id: StreamId) {
         let Some(pending) = self.pending.get(id).cloned() else { return };

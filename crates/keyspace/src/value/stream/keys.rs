@@ -35,6 +35,10 @@ impl<T: Clone> ById<T> {
         self.0.get(id.millis(), &id.to_bytes()).map(|it| &it.1)
     }
 
+    pub fn get_mut(&mut self, id: StreamId) -> Option<&mut T> {
+        self.0.get_mut(id.millis(), &id.to_bytes()).map(|it| &mut it.1)
+    }
+
     pub fn insert(&mut self, id: StreamId, item: T) -> Option<T> {
         let name = id.to_bytes();
         self.0.insert(id.millis(), &name, Identified(name, item)).map(|it| it.1)

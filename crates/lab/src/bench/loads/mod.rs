@@ -4,6 +4,7 @@ mod dispatch;
 mod hot_queue;
 mod keys;
 mod mixed;
+mod whole_job;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,13 +19,15 @@ pub(super) use dispatch::Dispatch;
 pub(super) use hot_queue::HotQueue;
 pub(super) use keys::Keys;
 pub(super) use mixed::Mixed;
+pub(super) use whole_job::WholeJob;
 
 use super::Plan;
 use super::connection::Endpoint;
 use super::jobs::{HEADER_BYTES, JobIds};
 use super::plan::{LoadKind, Part, Route};
+use super::recipe::Claim;
 use super::route::{Pipeline, SlotMap};
-use super::taking::Taking;
+use super::taking::{Taking, leases_of};
 use super::tally::{Micros, SECOND};
 use crate::Node;
 
@@ -68,14 +71,34 @@ impl Setting<'_> {
         }
     }
 
+    /// Where a worker of the whole job keeps the jobs that it has taken.
+    pub fn taken_by(&self, worker: u64) -> String {
+        let shared = leases_of(&self.hot_list());
+        if self.plan.recipe.claim == Claim::Move { format!("{shared}:{worker}") } else { shared }
+    }
+
+    /// What comes before the id in the key of a whole job's hash.
+    pub fn hash_prefix(&self) -> String {
+        match self.plan.recipe.tagged {
+            true => format!("job:{}:", leases_of(&self.hot_list())),
+            false => format!("job:{:x}:", self.run),
+        }
+    }
+
     pub fn taking_of(&self, list: &str) -> Taking {
-        if list == self.hot_list() { self.plan.take } else { Taking::Pop }
+        match (self.plan.load, self.plan.recipe.claim) {
+            _ if list != self.hot_list() => Taking::Pop,
+            (LoadKind::WholeJob, Claim::Lease) => Taking::Lease,
+            (LoadKind::WholeJob, Claim::Move) => Taking::Pop,
+            (LoadKind::WholeJob, Claim::Group) => Taking::Group,
+            _ => self.plan.take,
+        }
     }
 
     /// The lists of `dispatch` or `mixed`. Each has a hash tag, to share with its jobs in progress.
     pub fn lists(&self) -> Vec<String> {
         let count = match self.plan.load {
-            LoadKind::HotQueue => 0,
+            LoadKind::HotQueue | LoadKind::WholeJob => 0,
             LoadKind::Dispatch => self.plan.lists.min(self.plan.workers),
             LoadKind::Mixed => self.plan.lists,
         };
@@ -86,9 +109,9 @@ impl Setting<'_> {
         format!("{list}:in-progress")
     }
 
-    /// The size of a list item. In `dispatch` that is only the id, and the job is in a hash.
+    /// The size of a list item. Where the job is in a hash, that is only its id.
     pub fn item_bytes(&self) -> usize {
-        if self.plan.load == LoadKind::Dispatch {
+        if matches!(self.plan.load, LoadKind::Dispatch | LoadKind::WholeJob) {
             HEADER_BYTES
         } else {
             self.plan.job_bytes as usize
@@ -97,7 +120,9 @@ impl Setting<'_> {
 
     /// This thread's producers, of which it has at least one.
     fn producers(&self, share: Part) -> Range<u64> {
-        let few = (self.plan.workers / 25).next_multiple_of(self.nodes.len() as u32);
+        // A producer of whole jobs seldom has two in flight, which would cost Redis a second `WAIT`.
+        let workers_each = if self.plan.load == LoadKind::WholeJob { 1 } else { 25 };
+        let few = (self.plan.workers / workers_each).next_multiple_of(self.nodes.len() as u32);
         let total = self.plan.producers.unwrap_or(few.max(4 * self.nodes.len() as u32));
         share.of(total.max(share.count).into())
     }
@@ -173,13 +198,17 @@ struct Resting(VecDeque<(Micros, usize)>);
 impl Resting {
     /// Workers start one after another, so that they do not move in lockstep.
     fn at_start(workers: usize) -> Resting {
-        Resting(
-            (0..workers).map(|worker| (REST * worker as u64 / workers as u64, worker)).collect(),
-        )
+        Resting::spread(REST, 0..workers)
+    }
+
+    fn spread(over: Micros, connections: impl ExactSizeIterator<Item = usize>) -> Resting {
+        let count = connections.len() as u64;
+        Resting((0..).map(|turn| over * turn / count.max(1)).zip(connections).collect())
     }
 
     fn add(&mut self, now: Micros, worker: usize) {
-        self.0.push_back((now + REST, worker));
+        let last = self.0.back().map_or(0, |last| last.0);
+        self.0.push_back((last.max(now + REST), worker));
     }
 
     fn next_due(&self) -> Micros {

@@ -32,6 +32,9 @@ pub(super) struct Start {
     /// Run the node with another build of waybill
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
+    /// What runs as Redis, such as valkey-server
+    #[arg(long, value_name = "PROGRAM", default_value = "redis-server")]
+    redis_program: PathBuf,
     /// Where Redis and the results listen
     #[arg(long, default_value = "0.0.0.0")]
     bind: String,
@@ -42,8 +45,10 @@ pub(super) struct Start {
 
 pub(super) struct Machine<'a> {
     pub options: &'a Options,
+    own: Member,
+    /// Those that host a shard. Only they make load.
     pub nodes: Vec<Member>,
-    /// Its position in `nodes`.
+    /// Its position in `nodes`, or past them if it is only a gateway.
     pub index: usize,
     site: PathBuf,
     work: PathBuf,
@@ -52,7 +57,7 @@ pub(super) struct Machine<'a> {
 impl Machine<'_> {
     pub fn new(options: &Options) -> Result<Machine<'_>> {
         let site = options.site.canonicalize().context("there is no site; run `plan` first")?;
-        let nodes: Vec<Member> = serde_json::from_slice(&fs::read(site.join("nodes.json"))?)?;
+        let mut nodes: Vec<Member> = serde_json::from_slice(&fs::read(site.join("nodes.json"))?)?;
         let own_name = || fs::read_to_string("/proc/sys/kernel/hostname");
         let host = options.host.clone().map_or_else(own_name, Ok)?;
         let index = nodes.iter().position(|node| node.host() == host.trim());
@@ -61,11 +66,13 @@ impl Machine<'_> {
         fs::create_dir_all(options.work.join("results"))?;
         // A cluster client has a connection to each node of its region.
         crate::system::raise_file_limit();
-        Ok(Machine { options, nodes, index, site, work: options.work.canonicalize()? })
+        let own = nodes[index].clone();
+        nodes.retain(|it| !it.gateway_only);
+        Ok(Machine { options, own, nodes, index, site, work: options.work.canonicalize()? })
     }
 
     pub fn node(&self) -> &Member {
-        &self.nodes[self.index]
+        &self.own
     }
 
     /// The nodes of its region.
@@ -138,7 +145,7 @@ impl Machine<'_> {
         let began = Instant::now();
         self.launch("node", &mut node("node")?)?;
         for (name, port) in [("redis", REDIS_PORT), ("results", RESULTS_PORT)] {
-            let mut redis = Command::new("redis-server");
+            let mut redis = Command::new(&start.redis_program);
             redis.args(["--bind", &start.bind, "--port", &port.to_string(), "--save", ""]);
             redis.args([
                 "--protected-mode",
@@ -150,7 +157,8 @@ impl Machine<'_> {
             ]);
             self.launch(name, &mut redis)?;
         }
-        while self.metrics().get("lane_open").is_none_or(|&open| open == 0.0) {
+        let sign = if self.own.gateway_only { "ready" } else { "lane_open" };
+        while self.metrics().get(sign).is_none_or(|&open| open == 0.0) {
             ensure!(
                 self.pid("node").is_some(),
                 "the node stopped; see {:?}",

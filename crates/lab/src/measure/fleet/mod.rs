@@ -61,7 +61,7 @@ struct Options {
 enum Step {
     /// Make the site's folder
     Plan {
-        /// A file with a "region host" line for each machine
+        /// A file with a "region host" line for each machine, or "region host gateway" for one that is only a gateway
         hosts: PathBuf,
         /// With TLS and passwords, which Redis does not get
         #[arg(long)]
@@ -116,13 +116,23 @@ struct Member {
     http: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     cluster_addr: Option<String>,
+    #[serde(default)]
+    gateway_only: bool,
 }
 
 impl Member {
     fn of(table: &Table) -> Option<Member> {
         let text = |key| Some(table.get(key)?.as_str()?.to_owned());
         let (name, region, addr) = (text("name")?, text("region")?, text("client")?);
-        Some(Member { name, region, addr, http: text("http")?, cluster_addr: text("cluster") })
+        let gateway_only = table.contains_key("gateway_only");
+        Some(Member {
+            name,
+            region,
+            addr,
+            http: text("http")?,
+            cluster_addr: text("cluster"),
+            gateway_only,
+        })
     }
 
     fn host(&self) -> &str {
@@ -136,6 +146,7 @@ impl Fleet {
         match &self.step {
             Step::Plan { hosts, tls } => self.options.plan(&fs::read_to_string(hosts)?, *tls),
             Step::Start(start) => machine()?.start(start),
+            Step::Preload { .. } | Step::Run(_) if machine()?.node().gateway_only => Ok(()),
             Step::Preload { servers } => run::preload(&machine()?, servers),
             Step::Run(run) => run.run(&machine()?),
             Step::Begins { name } => run::print_beginning(&machine()?, name),
@@ -153,18 +164,21 @@ impl Fleet {
 
 impl Options {
     fn plan(&self, hosts: &str, tls: bool) -> Result<()> {
-        let mut regions: Vec<(&str, Vec<&str>)> = Vec::new();
-        for (region, host) in hosts.lines().filter_map(|it| it.trim().split_once([' ', '\t'])) {
-            match regions.iter_mut().find(|(known, _)| *known == region) {
-                Some((_, hosts)) => hosts.push(host.trim()),
-                None => regions.push((region, vec![host.trim()])),
+        let mut lists: Vec<(String, Vec<&str>)> = Vec::new();
+        for line in hosts.lines().filter(|it| !it.trim().is_empty()) {
+            let (option, host) = match Vec::from_iter(line.split_whitespace())[..] {
+                [region, host] => (format!("--region={region}"), host),
+                [region, host, "gateway"] => (format!("--gateways={region}"), host),
+                _ => anyhow::bail!("\"{line}\" is not a region and a host"),
+            };
+            match lists.iter_mut().find(|(known, _)| *known == option) {
+                Some((_, hosts)) => hosts.push(host),
+                None => lists.push((option, vec![host])),
             }
         }
         let mut init = waybill()?;
         init.args(["init", "--data=data", "--client-name=fleet", "--rtt", ROUND_TRIPS]);
-        init.args(
-            regions.iter().map(|(name, hosts)| format!("--region={name}={}", hosts.join(","))),
-        );
+        init.args(lists.iter().map(|(option, hosts)| format!("{option}={}", hosts.join(","))));
         let printed = output_of(init.arg("--dir").arg(&self.site))?;
         let path = self.site.join("cluster.toml");
         let mut config: DocumentMut = fs::read_to_string(&path)?.parse()?;
@@ -182,7 +196,7 @@ impl Options {
         let tables = config["node"].as_array_of_tables().into_iter().flatten();
         let nodes: Vec<_> =
             tables.map(Member::of).collect::<Option<_>>().context("a node lacks an address")?;
-        let redis = nodes.iter().map(|node| Member {
+        let redis = nodes.iter().filter(|it| !it.gateway_only).map(|node| Member {
             addr: format!("{}:{REDIS_PORT}", node.host()),
             cluster_addr: None,
             ..node.clone()

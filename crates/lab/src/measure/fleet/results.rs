@@ -84,12 +84,17 @@ fn describe(folder: &Path, name: &str) -> Result<()> {
     let (report, mut parts) = (report(folder, name)?, Vec::new());
     let machines: BTreeMap<String, Costs> =
         serde_json::from_slice(&fs::read(folder.join(format!("{name}.costs")))?)?;
-    for class in [Class::Read, Class::Write, Class::Pop] {
+    for class in [Class::Booked, Class::Read, Class::Write, Class::Pop] {
         let Some(rows) = report.latency.get(&class) else { continue };
         let [median, tail, max] =
             [rows[ALL].p50_ms, rows[ALL].p99_ms, rows[ALL].max_ms].map(figure);
-        let tail =
-            if class == Class::Pop { by_region(&report, |it| rows[it].p99_ms) } else { tail };
+        let median =
+            if class == Class::Booked { by_region(&report, |it| rows[it].p50_ms) } else { median };
+        let tail = if [Class::Booked, Class::Pop].contains(&class) {
+            by_region(&report, |it| rows[it].p99_ms)
+        } else {
+            tail
+        };
         let mut part = format!("{} p50 {median} p99 {tail} max {max}", class.name());
         if failures(&rows[ALL]) > 0 {
             part += &format!(" failed {:.3}%", failed_percent(&[&rows[ALL]]));
@@ -107,7 +112,8 @@ fn describe(folder: &Path, name: &str) -> Result<()> {
         (cores(|it| it.server), cores(|it| it.busy), cores(|it| it.stolen));
     parts.push(format!("cores (median/most) server {server} machine {busy} stolen {stolen}"));
     let [_, packets, most] = spread(machines.values().map(|it| it.packets));
-    parts.push(format!("packets/s {packets:.0}/{most:.0}"));
+    let each = machines.values().map(|it| it.packets).sum::<f64>() / rate.max(1.0);
+    parts.push(format!("packets/s {packets:.0}/{most:.0}, {each:.2} for each operation"));
 
     // For each machine, the values that a metric took.
     let series = |metric: &'static str| {

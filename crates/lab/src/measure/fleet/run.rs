@@ -16,6 +16,8 @@ use crate::measure::rig::{Job, instant_of, output_of, unix_time, words};
 /// One node's share of the fleet's connections, and of its operations a second.
 const CONNECTIONS: usize = 150;
 const RATE: usize = 8_333;
+/// The whole fleet's jobs a second.
+const JOBS: usize = 5_000;
 const WARMUP_SECONDS: u64 = 3;
 /// Between two runs, the next one connects and the last one's jobs are accounted for.
 const GAP_SECONDS: u64 = 11;
@@ -55,18 +57,25 @@ pub(super) struct Run {
     /// The shard that has the hot list
     #[arg(long, default_value_t = 0)]
     hot_shard: usize,
-    /// For each machine, half of them for reads. With 2, all its clients share them
+    /// For each machine, half of them for reads. A cluster client has one to every node of its region, so there are fewer of those
     #[arg(long, default_value_t = CONNECTIONS)]
     connections: usize,
-    /// More for `waybill bench`
-    #[arg(long, value_name = "WORDS", default_value = "--hot-queue", allow_hyphen_values = true)]
-    bench: String,
+    /// Run the whole job, 5,000 times a second, in place of the mixed load
+    #[arg(long)]
+    whole_job: bool,
+    /// More for `waybill bench` [default: --hot-queue, or nothing with --whole-job]
+    #[arg(long, value_name = "WORDS", allow_hyphen_values = true)]
+    bench: Option<String>,
 }
 
 fn bench(machine: &Machine, server: Server, options: &str) -> Result<Command> {
+    machine.client(&words(&format!("bench {options} --quiet"))?, server)
+}
+
+fn mixed(machine: &Machine) -> String {
     let keys = machine.options.keys * machine.nodes.len();
     let size = if machine.options.small_keys { "--small-keys" } else { "" };
-    machine.client(&words(&format!("bench mixed --quiet --keys {keys} {size} {options}"))?, server)
+    format!("mixed --keys {keys} {size}")
 }
 
 /// Waybill copies a key to every region, and Redis has to be given it in each.
@@ -82,7 +91,7 @@ pub(super) fn preload(machine: &Machine, servers: &[Server]) -> Result<()> {
         output_of(&mut bench(
             machine,
             server,
-            &format!("{share} --route partitioned --preload only"),
+            &format!("{} {share} --route partitioned --preload only", mixed(machine)),
         )?)?;
         if machine.index == 0 {
             println!("{server:?} loaded in {} s", began.elapsed().as_secs());
@@ -144,11 +153,11 @@ impl Run {
 
     /// The servers that a label such as `direct@20000` names, and this machine's options of `bench`.
     fn options(&self, machine: &Machine, label: &str, start: u64) -> Result<(Server, String)> {
-        let (system, rate) = match label.split_once('@') {
-            Some((system, rate)) => (system, rate.parse()?),
-            None => (label, RATE),
-        };
         let (node, count) = (machine.node(), machine.nodes.len());
+        let (system, rate) = match label.split_once('@') {
+            Some((system, rate)) => (system, rate.parse::<usize>()? * count),
+            None => (label, if self.whole_job { JOBS } else { RATE * count }),
+        };
         let (server, route, clients_at) = match system {
             "direct" => (Server::Waybill, "direct", &node.region),
             "split" => (Server::Waybill, "direct --hot-through-gateways", &node.region),
@@ -160,11 +169,20 @@ impl Run {
         let shards = machine.neighbours().len();
         anyhow::ensure!(self.hot_shard < shards, "there are only {shards} shards");
         let (tag, index) = (key_in_shard("", self.hot_shard, shards), machine.index);
-        let (connections, rate, Run { duration, bench, .. }) =
-            (self.connections * count, rate * count, self);
+        let sockets = if route == "gateway" { 1 } else { shards };
+        let connections = (self.connections / sockets).max(2) * count;
+        let (load, usual) = match (self.whole_job, server) {
+            (true, Server::Waybill) => ("whole-job".into(), ""),
+            (true, Server::Redis) => ("whole-job --claim move --tagged".into(), ""),
+            (false, _) => (
+                format!("{} --preload no --connections {connections}", mixed(machine)),
+                "--hot-queue",
+            ),
+        };
+        let (duration, bench) = (self.duration, self.bench.as_deref().unwrap_or(usual));
         let options = format!(
-            "--route {route} --only {clients_at} --part {index}/{count} --preload no \
-             --connections {connections} --rate {rate} --hot-tag {tag} --start-at {start} \
+            "{load} --route {route} --only {clients_at} --part {index}/{count} \
+             --rate {rate} --hot-tag {tag} --start-at {start} \
              --warmup {WARMUP_SECONDS} --duration {duration} --drain 2 {bench}"
         );
         Ok((server, options))

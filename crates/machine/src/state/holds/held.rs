@@ -13,6 +13,7 @@ use level::fixed::size;
 use prost::Message;
 use timestamp::Time;
 use wire::holds::{Attempt, AttemptId, Fate, Verdict, Version};
+use wire::intents::Pact;
 
 use super::detached;
 use super::ends::End;
@@ -43,6 +44,9 @@ pub struct Held {
     /// What the sweep has freed of it, and no event has told of.
     #[prost(enumeration = "End", tag = "8")]
     pub untold: i32,
+    /// It is held for an [intent](super::intents), which is its only member.
+    #[prost(bool, tag = "15")]
+    pub is_intent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -61,6 +65,11 @@ impl Held {
     /// The time of its oldest hold.
     pub fn oldest(&self) -> Time {
         self.members[0].since
+    }
+
+    /// The request whose intent holds it, if one does.
+    pub fn intended_by(&self) -> Option<AttemptId> {
+        self.is_intent.then(|| self.members[0].id)
     }
 
     fn bytes(&self) -> usize {
@@ -126,8 +135,21 @@ impl HeldKeys {
             crossed,
             named,
             untold: End::Nothing.into(),
+            is_intent: false,
         });
         (version, 0)
+    }
+
+    /// The key must be free.
+    pub fn join_as_intent(&mut self, key: &Bytes, pact: &Pact, since: Time) {
+        self.insert(Held {
+            key: key.clone(),
+            anchor: pact.slots[0],
+            version: Version { time: since, index: 0 },
+            members: vec![Member { id: pact.id, since }],
+            is_intent: true,
+            ..Held::default()
+        });
     }
 
     /// Ends the attempt's hold, if it has one, and raises the key's version. Returns the version and the drift
@@ -174,7 +196,10 @@ impl HeldKeys {
     /// The attempts whose holds in these slots are old enough, each with its keys.
     pub fn attempts(&self, slots: &SlotSet, is_old: impl Fn(Time) -> bool) -> Vec<Verdict> {
         let mut attempts = BTreeMap::new();
-        for held in self.iter().filter(|it| is_old(it.oldest()) && slots.contains(it.slot())) {
+        for held in self
+            .iter()
+            .filter(|it| !it.is_intent && is_old(it.oldest()) && slots.contains(it.slot()))
+        {
             for &Member { id, .. } in held.members.iter().take_while(|it| is_old(it.since)) {
                 let new = || Verdict { id, anchor: held.anchor, ..Verdict::default() };
                 let fate = Fate { key: held.key.clone(), value: None };

@@ -4,8 +4,11 @@
 //! only once it has had *notice* for about a commit, which replicas pass on to the gateways that pipeline. So that
 //! few holds wait for that, the first gives notice of all keys with its key's first word, which stands until a pipeline
 //! meets it. Words fall into 64 *families*. If many words of one are held, and below level 3, the whole family has notice.
+//!
+//! A booking does not wait for the notice of a hash that nobody has just written. That is its job's, which has one worker.
 
 use bytes::Bytes;
+use keyspace::Kind;
 use level::Level;
 use prost::Message;
 use timestamp::Time;
@@ -100,6 +103,7 @@ impl State {
         &mut self,
         keys: impl Iterator<Item = &'a Bytes>,
         attempt: &Attempt,
+        books_job: bool,
     ) -> Time {
         let (time, level, lifetimes) = (self.tables.stamp, self.level(), self.lifetimes());
         let (holds, notice) = (&mut self.tables.holds, attempt.notice().min(lifetimes.claim()));
@@ -107,13 +111,26 @@ impl State {
         for key in keys {
             self.notices.push((fingerprint(key), true));
             let of_family = holds.notice_family(key, time, level).unwrap_or(time);
-            if time < of_family + notice || holds.turns.line(key).is_some() {
+            let is_quiet = || {
+                self.keyspace
+                    .outline(key, time)
+                    .is_some_and(|it| it.kind == Kind::Hash && it.stamp + notice / 2 <= time)
+            };
+            let is_jobs_own = || books_job && level.reaches(Level::FOURTH) && is_quiet();
+            if holds.turns.line(key).is_some() || time < of_family + notice && !is_jobs_own() {
                 let is_held = holds.held.get(key).is_some();
                 let own = holds.turns.edit(key, |line| line.note_asked(attempt, time, lifetimes));
                 due = if is_held { due } else { due.max(own.min(of_family) + notice) };
             }
         }
         if Rule::HoldsGiveNotice.is_kept() { due } else { time }
+    }
+
+    /// Gives notice of all keys with this one's first word. Returns whether they have had it for so long.
+    pub(super) fn has_had_notice(&mut self, key: &[u8], notice: std::time::Duration) -> bool {
+        let (time, level) = (self.tables.stamp, self.level());
+        let since = self.tables.holds.notice_family(key, time, level);
+        since.is_some_and(|it| it + notice.min(level.lifetimes().claim()) <= time)
     }
 
     /// For the holds and lines that a move has brought.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::OrdMap;
-use level::Lifetimes;
 use level::fixed::size;
+use level::{Level, Lifetimes};
 use prost::Message;
 use timestamp::Time;
 use wire::holds::{Attempt, AttemptId, Seniority};
@@ -48,6 +48,17 @@ impl Place {
         let life = commit.map(|it| if self.is_served { it } else { it * 3 / 2 });
         time < self.came + life.map_or(lifetimes.claim(), |it| it.min(lifetimes.claim()))
     }
+
+    /// Whether a younger flush must wait for it. One that has been served comes again if another shard has turned it
+    /// away, and the flush must not take this shard in between.
+    fn holds_up_flush(&self, time: Time, level: Level) -> bool {
+        let commit = Duration::from_millis(self.notice_ms.into()).min(level.lifetimes().claim());
+        self.anchor.is_some()
+            && match self.is_served {
+                false => self.stands(None, time, level.lifetimes()),
+                true => level.reaches(Level::FOURTH) && time < self.came + commit,
+            }
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -68,9 +79,17 @@ pub struct Line {
 }
 
 impl Line {
-    /// Whether no other place goes before the attempt.
-    pub fn admits(&self, attempt: &Attempt, time: Time, lifetimes: Lifetimes) -> bool {
-        let places = self.places.iter().filter(|it| it.stands(Some(attempt), time, lifetimes));
+    /// Whether no other place goes before the attempt. A turn is for those who were there when it came, or each
+    /// newcomer would keep the others waiting for two more commits.
+    pub fn admits(&self, attempt: &Attempt, time: Time, level: Level) -> bool {
+        let has_missed_turn = |it: &Place| {
+            level.reaches(Level::FOURTH)
+                && it.is_served
+                && it.anchor == Some(attempt.anchor)
+                && it.came < attempt.seniority.born
+        };
+        let places = self.places.iter().filter(|it| !has_missed_turn(it));
+        let places = places.filter(|it| it.stands(Some(attempt), time, level.lifetimes()));
         let first = places.min_by_key(|it| it.seniority);
         first
             .is_none_or(|it| attempt.seniority <= it.seniority || it.anchor == Some(attempt.anchor))
@@ -263,24 +282,25 @@ impl Turns {
     }
 
     /// Returns whether the turn of a flush has come.
-    pub fn bar(&mut self, born: Time, has_holds: bool, time: Time, lifetimes: Lifetimes) -> bool {
+    pub fn bar(&mut self, born: Time, has_holds: bool, time: Time, level: Level) -> bool {
         let standing = self.bar.filter(|it| time < it.until);
         let older = standing.filter(|it| it.since < born);
         let (since, until) =
-            older.map_or((born, time + lifetimes.claim()), |it| (it.since, it.until));
-        let is_ahead = |it: &Place| {
-            it.anchor.is_some()
-                && !it.is_served
-                && it.seniority.born <= since
-                && it.stands(None, time, lifetimes)
-        };
+            older.map_or((born, time + level.lifetimes().claim()), |it| (it.since, it.until));
+        let is_ahead = |it: &Place| it.seniority.born <= since && it.holds_up_flush(time, level);
         let is_served = !has_holds && !self.lines.values().flat_map(|it| &it.places).any(is_ahead);
         let youngest = standing.map(|it| it.next.unwrap_or(it.since).max(born));
         self.bar = Some(Bar { since, until, is_served, next: youngest.filter(|&it| it > since) });
+        if is_served && level.reaches(Level::THIRD) {
+            self.give_pass(born, time, level.lifetimes());
+        } else if level.reaches(Level::FOURTH) {
+            // It must ask again, and its pass would keep out the very request for which it waits.
+            self.passes.retain(|it| it.born != born);
+        }
         is_served
     }
 
-    pub fn give_pass(&mut self, born: Time, time: Time, lifetimes: Lifetimes) {
+    fn give_pass(&mut self, born: Time, time: Time, lifetimes: Lifetimes) {
         self.passes.retain(|it| it.born != born && time < it.until);
         self.passes.push(Pass { born, until: time + lifetimes.claim() });
     }

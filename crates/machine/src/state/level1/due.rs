@@ -85,7 +85,8 @@ impl State {
         let mut pushes = Vec::from_iter(awaited.map(|key| (key.clone(), length(key))));
         let mut lines = BTreeMap::new();
         while let Some((key, mut items)) = pushes.pop() {
-            let first = || waiters.line(key.clone(), Kind::List);
+            let first =
+                || waiters.lines.whole(key.clone(), keyspace::Need::Item(Kind::List)).into_iter();
             let line = lines.entry(key.clone()).or_insert_with(first);
             while items > 0
                 && let Some(waiter) = line.next()
@@ -113,7 +114,8 @@ impl State {
     /// Whether this is a move whose item would go with its destination. [`State::wakes_move_to_due_key`] cannot foresee
     /// all that the pops ahead of it will do, so this is asked again as it is woken.
     pub(in crate::state) fn moves_to_due_key(&self, waiter: &Waiter) -> bool {
-        waiter.wait.destinations.first().is_some_and(|destination| {
+        let count = if self.level().reaches(level::Level::FOURTH) { usize::MAX } else { 1 };
+        waiter.wait.destinations.iter().take(count).any(|destination| {
             let (database, key) = Database::of_qualified(destination);
             self.due_at_stamp().is_some_and(|age| self.is_due(database, key, age))
         })

@@ -228,13 +228,23 @@ impl Tables {
     /// Gives a snapshot what a later envelope's timing has for its lives. Returns whether no more can come.
     pub fn catch_up(&mut self, keyspace: &mut Keyspace, timing: &Timing) -> bool {
         let (age, stamp) = (self.age(), self.stamp);
-        let mut put_offs = PutOffs::new(keyspace, &mut self.once, stamp, false);
+        let mut put_offs = PutOffs::new(keyspace, (&mut self.once, &mut self.holds), stamp, false);
         put_offs.at = stamp.next();
         self.lives.unsettled.settle(timing, age, &mut put_offs);
         self.ageing.repay(timing.finding.written_off, stamp);
         keyspace.set_ageing(self.ageing);
         self.note_finding(timing.finding);
         self.lives.first_unsettled().is_none() && stamp <= timing.finding.at
+    }
+
+    /// For an outline, which knows of no lives. Its age stands still, and so is never above the true one.
+    pub(super) fn follow_finding(&mut self, finding: Finding) {
+        if !self.is_timed() {
+            self.start_timing(self.stamp, self.calendar());
+        }
+        self.forget_unsettled();
+        self.ageing.repay(finding.written_off, self.stamp);
+        self.note_finding(finding);
     }
 
     /// Counts the lives that are left as settled.
@@ -270,7 +280,8 @@ impl Tables {
         is_recorded: bool,
     ) -> (Ageing, Vec<Delay>) {
         let (stamp, ageing) = (self.stamp, self.ageing_from(self.stamp, timing));
-        let mut put_offs = PutOffs::new(keyspace, &mut self.once, stamp, is_recorded);
+        let mut put_offs =
+            PutOffs::new(keyspace, (&mut self.once, &mut self.holds), stamp, is_recorded);
         let [before, age] = [self.ageing.at(stamp.previous().nanos()), ageing.at(stamp.nanos())]
             .map(Time::from_nanos);
         self.lives.unsettled.settle(timing, before, &mut put_offs);

@@ -10,6 +10,7 @@ use timestamp::{Ageing, Time};
 use super::timing::{Arrival, Timing};
 use crate::Rule;
 use crate::state::Delay;
+use crate::state::holds::Holds;
 use crate::state::once::{OnceId, OnceTable};
 
 /// The log cannot settle a life of fewer milliseconds before its end. So no read waits for that, and it ends between envelopes too.
@@ -133,6 +134,7 @@ pub struct Unsettled {
 pub struct PutOffs<'a> {
     keyspace: &'a mut Keyspace,
     once: &'a mut OnceTable,
+    holds: &'a mut Holds,
     /// The stamp that the keys get.
     stamp: Time,
     /// A time above the stamps of all listed lives, and at most that of the next to be listed.
@@ -146,12 +148,12 @@ pub struct PutOffs<'a> {
 impl<'a> PutOffs<'a> {
     pub fn new(
         keyspace: &'a mut Keyspace,
-        once: &'a mut OnceTable,
+        (once, holds): (&'a mut OnceTable, &'a mut Holds),
         stamp: Time,
         is_recorded: bool,
     ) -> PutOffs<'a> {
         let delays = is_recorded.then(Vec::new);
-        PutOffs { keyspace, once, stamp, at: stamp, delays, has_met_given_slot: false }
+        PutOffs { keyspace, once, holds, stamp, at: stamp, delays, has_met_given_slot: false }
     }
 }
 
@@ -331,7 +333,7 @@ impl Unsettled {
         }
         life.expiry = self.expiry_of(&life, of);
         let Some(millis) = least.checked_sub(life.expiry).filter(|&it| it > 0) else { return };
-        if into.keyspace.put_off(&life, millis, into.stamp) {
+        if into.keyspace.put_off(&life, millis, into.stamp) | into.holds.put_off(&life, millis) {
             into.has_met_given_slot |= !into.keyspace.owns(life.slot());
             if let Some(delays) = &mut into.delays {
                 let after = by.stamp.previous();

@@ -271,3 +271,137 @@ fn a_job_is_cancelled_by_the_id_that_xrange_shows() {
     let Reply::Bulk(id) = item(item(&rig.read("XRANGE t - +"), 0), 0).clone() else { panic!() };
     assert_eq!(rig.run(&format!("WB.DONE t {}", id.escape_ascii())), Reply::OK);
 }
+
+/// As `item#try list taken`, for the jobs of a take of several pairs.
+fn with_pairs(reply: &Reply) -> String {
+    let Reply::Array(all) = reply else { return named(reply) };
+    let pair = |job| match [3, 4].map(|at| item(job, at)) {
+        [Reply::Bulk(list), Reply::Bulk(taken)] => {
+            format!("{list:?} {taken:?}").replace("b\"", "").replace('"', "")
+        }
+        _ => panic!("{job:?}"),
+    };
+    assert!(all.iter().all(|job| pair(job) == pair(&all[0])));
+    format!("{} {}", named(reply), pair(&all[0]))
+}
+
+#[test]
+fn a_take_of_several_pairs_uses_the_first_that_has_a_job_and_names_it() {
+    let mut rig = Rig::new();
+    let take = "WB.TAKE high h 100 OR low l COUNT 2 OR other l";
+    assert_eq!(rig.run(take), Reply::NilArray);
+    for line in ["RPUSH other o", "RPUSH low a b c", "RPUSH high x"] {
+        rig.run(line);
+    }
+    for expected in ["x#1 high h", "a#1 b#1 low l", "c#1 low l", "o#1 other l", ""] {
+        assert_eq!(with_pairs(&rig.run(take)), expected);
+    }
+    // A job that is due in an earlier pair comes before a new one in a later pair.
+    rig.run("RPUSH low d");
+    rig.wait(1, 200 * MS);
+    let again = rig.run(take);
+    assert_eq!(with_pairs(&again), "x#2 high h");
+    assert_eq!(rig.run(&format!("WB.DONE h {}", jobs(&again)[0].0)), Reply::OK);
+}
+
+#[test]
+fn a_pair_that_only_buries_jobs_passes_the_take_on_and_an_error_changes_nothing() {
+    let mut rig = Rig::new();
+    for line in ["RPUSH high x", "WB.TAKE high h 10", "RPUSH low a", "SET text 1"] {
+        rig.run(line);
+    }
+    rig.wait(1, 20 * MS);
+    for wrong in ["OR text l", "OR low text"] {
+        assert_error(rig.run(&format!("WB.TAKE high h 10 {wrong} TRIES 1 dead")), "WRONGTYPE");
+    }
+    for mixed in ["OR h l", "OR low high", "OR dead l", "OR low dead"] {
+        assert_error(
+            rig.run(&format!("WB.TAKE high h 10 {mixed} TRIES 1 dead")),
+            "ERR the waiting",
+        );
+    }
+    assert_error(rig.run("WB.TAKE high h 10 OR low"), "ERR syntax");
+    assert_eq!(rig.read("LLEN dead"), Reply::Integer(0));
+    assert_eq!(with_pairs(&rig.run("WB.TAKE high h 10 OR low l TRIES 1 dead")), "a#1 low l");
+    assert_eq!(rig.read("LLEN dead"), Reply::Integer(1));
+}
+
+#[test]
+fn a_delayed_job_is_cancelled_or_put_off_by_its_token_until_it_is_taken() {
+    let mut rig = Rig::new();
+    let [cancelled, put_off, taken] = ["a", "b", "withtoken"].map(|job| {
+        let Reply::Integer(token) = rig.run(&format!("WB.LATER t 10 {job} WITHTOKEN")) else {
+            panic!("it is a token")
+        };
+        token
+    });
+    assert_eq!(rig.run("WB.LATER t 5000 withtoken"), Reply::OK);
+    assert_error(rig.run("WB.LATER t 10 job token"), "ERR syntax");
+    assert_eq!(rig.run(&format!("WB.DONE t {cancelled}")), Reply::OK);
+    assert_eq!(rig.run(&format!("WB.DEFER t {put_off} 5000")), Reply::OK);
+    rig.wait(1, 20 * MS);
+    assert_eq!(rig.lease("100 COUNT 5"), "withtoken#1");
+    assert_error(rig.run(&format!("WB.DONE t {taken}")), "STALE");
+}
+
+#[test]
+fn a_booking_of_several_jobs_answers_in_the_order_sent_or_changes_nothing() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q a b c");
+    let [a, b, c] = [0; 3].map(|_| format!("WB.DONE t {}", rig.token("100")));
+    let twice = format!("{a}-0");
+    for mistake in [&twice, "WB.DONE t 1", "WB.DONE other 1", "WB.DEFER other 1 5"] {
+        assert_error(rig.run_op(multi([&a, "INCR n", mistake, &b])), "EXECABORT");
+    }
+    assert_eq!((rig.read("XLEN t"), rig.read("EXISTS n")), (Reply::Integer(3), Reply::Integer(0)));
+    let [one, two] = [1, 2].map(Reply::Integer);
+    let replies = vec![one, Reply::OK, two, Reply::OK];
+    assert_eq!(rig.run_op(multi(["INCR n", &a, "INCR n", &b])), Reply::Array(replies));
+    // A command that looks at the stream sees the job gone.
+    assert_eq!(rig.run_op(multi([&c, "XLEN t"])), Reply::Array(vec![Reply::OK, Reply::Integer(0)]));
+}
+
+/// Behind costly ops a booking may do only a little work. Its result's size moves the point at which that runs out.
+#[test]
+fn a_booking_in_a_spent_envelope_is_whole_or_changes_nothing() {
+    let mut rig = Rig::new();
+    rig.run(&format!("SADD big{}", numbered("", 10_000)));
+    let mut counts = [0; 2];
+    for size in (0..3000).step_by(30) {
+        rig.run("RPUSH q job");
+        let done = format!("WB.DONE t {}", rig.token("600000"));
+        let mut ops = vec![command("SUNIONSTORE copy big big"); 4];
+        ops.push(multi([&done[..], &format!("HSET job result x:{size}")]));
+        let has_run = rig.send(1, &ops)[4].0 == Outcome::Replied;
+        assert!(rig.state.budget.is_spent());
+        let found = [rig.read("EXISTS job"), rig.read("XLEN t")];
+        assert_eq!(found, [has_run, !has_run].map(|it| Reply::Integer(it.into())), "{size}");
+        counts[usize::from(has_run)] += 1;
+        rig.run("DEL job t");
+    }
+    assert!(!counts.contains(&0), "{counts:?}");
+}
+
+#[test]
+fn workers_that_wait_on_the_same_many_queues_park_cheaply_and_are_served_in_turn() {
+    let mut rig = Rig::new();
+    let pairs = Vec::from_iter((0..200).map(|it| format!("OR q{it} t{it}"))).join(" ");
+    let take = command(&format!("WB.TAKE q t 100000 {pairs} BLOCK 0"));
+    rig.run("WB.LATER t150 50 delayed");
+    let work = [2, 3, 4, 5].map(|session| {
+        rig.park(session, take.clone());
+        rig.state.last_work()
+    });
+    assert!(2 * work[3] < work[0], "{work:?}");
+
+    // The first leaves, and the others still have its alarm, also after a restart.
+    let cancels = vec![Cancel::timeout(OpId { seq: 1, index: 0 }, None)];
+    let timeout = Batch { cancels, ..rig.batch(2, &[]) };
+    assert_eq!(rig.apply(2, vec![timeout]), [(Outcome::Replied, Reply::NilArray)]);
+    rig.run("RPUSH q77 first");
+    rig.restart();
+    rig.wait(1, 60 * MS);
+    rig.run("RPUSH q last");
+    let served = [3, 4, 5].map(|session| with_pairs(&rig.woken(session).unwrap()));
+    assert_eq!(served, ["first#1 q77 t77", "delayed#1 q150 t150", "last#1 q t"]);
+}

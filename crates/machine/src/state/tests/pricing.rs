@@ -156,7 +156,12 @@ fn a_long_read_lists_very_many_channels() {
         let topic =
             |it| wire::TopicCount { kind: 0, name: format!("room:{it}").into(), subscribers: 1 };
         let topics = (first..first + 500).map(topic).collect();
-        rig.run_op(Op::Census(wire::Census { starts_over: first == 0, topics, extra_life: 0 }));
+        rig.run_op(Op::Census(wire::Census {
+            starts_over: first == 0,
+            topics,
+            extra_life: 0,
+            offer: None,
+        }));
     }
     let (at, op) = ((Database::ZERO, rig.time), command("pubsub channels"));
     let reply = rig.state.read_long(at, &op, 0, 1_250_000_000).reply;

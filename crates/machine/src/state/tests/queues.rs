@@ -41,15 +41,15 @@ fn leases_and_groups_are_counted_among_many_small_lists() {
 }
 
 #[test]
-#[should_panic(expected = "the queue is not shown")]
-fn known_bug_after_a_restart_a_queue_is_shown_only_once_a_write_names_it() {
+fn after_a_restart_the_longest_queues_are_shown_though_no_write_names_them() {
     let mut rig = Rig::new();
+    for number in 0..3000 {
+        rig.run(&format!("rpush {{q}}{number} a"));
+    }
     rig.run("rpush q a b");
-    assert_eq!(rig.state.queues(rig.time).len(), 1);
     rig.state = State::new(0..16384, rig.state.keyspace, rig.state.tables);
-    rig.wait(1, 10 * SECOND);
-    let shown = rig.state.queues(rig.time).len();
-    assert_eq!(rig.run("rpush q c"), Reply::Integer(3));
-    assert_eq!(rig.state.queues(rig.time).len(), 1);
-    assert_eq!(shown, 1, "the queue is not shown");
+    assert!(rig.state.queues(rig.time).is_empty());
+    (0..20).for_each(|_| rig.state.search_for_queues());
+    let shown = rig.state.queues(rig.time);
+    assert_eq!((shown.len(), &shown[0].key[..], shown[0].backlog.waiting), (16, &b"q"[..], 2));
 }

@@ -361,8 +361,7 @@ fn marks_that_are_kept_for_a_node_are_forgotten_when_it_has_no_copy_left() {
 
 /// The put-back has the time of the removal, and the node names that of the repeat.
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_bug_the_job_of_a_repeated_pop_that_was_put_back_is_listed_after_many_later_put_backs() {
+fn the_job_of_a_repeated_pop_that_was_put_back_is_not_listed_after_many_later_put_backs() {
     let rig = &mut Rig::new();
     let (put_back, _) = pop_once(rig);
     rig.send(1, &[once("id", "lpop q")]);
@@ -375,8 +374,7 @@ fn known_bug_the_job_of_a_repeated_pop_that_was_put_back_is_listed_after_many_la
 }
 
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_bug_a_job_that_was_put_back_is_listed_once_its_shard_keeps_too_many_marks() {
+fn a_job_that_was_put_back_is_not_listed_however_many_marks_its_shard_keeps() {
     let [fewer, more] = [2, 10].map(|pools| {
         let rig = &mut Rig::new();
         rig.send(1, &["rpush other job", "lpop other"].map(command));
@@ -409,4 +407,52 @@ fn jobs_of_one_commit_are_requeued_in_their_old_order_whichever_is_reported_firs
         let popped = rig.send(9, &[command("lpop q 9")]).remove(0).1;
         assert_eq!(popped, Reply::Array(["a", "b", "c"].map(Reply::bulk).into()));
     }
+}
+
+/// The shard as `waybill restore` makes it from a backup of `saved`, once it has run at `time`.
+fn restored(saved: &State, time: Time) -> Rig {
+    let shard = cluster::ShardId(0);
+    let share =
+        crate::Layout::new([(shard, saved.tables.claims())].into()).share(shard, SlotSet::all());
+    let read = |_, _: &_| Ok::<_, ()>((saved.keyspace.clone(), saved.tables.clone()));
+    let (_, keyspace, tables) = share.assemble(saved.tables.stamp, read).unwrap();
+    let mut rig =
+        Rig { state: State::new(SlotSet::default(), keyspace, tables), time, ..Rig::new() };
+    rig.restart();
+    rig.wait(7, SECOND);
+    rig
+}
+
+fn copy_of(rig: &Rig) -> State {
+    State::new(SlotSet::all(), rig.state.keyspace.clone(), rig.state.tables.clone())
+}
+
+#[test]
+fn only_the_pops_that_a_restore_has_undone_are_not_listed() {
+    let mut rig = Rig::new();
+    rig.run("rpush q before undone");
+    let before = rig.pop_unread(1, command("lpop q"));
+    rig.recall(&[]);
+    let (saved, undone) = (copy_of(&rig), rig.pop_unread(1, command("lpop q")));
+    let mut rig = restored(&saved, rig.time + SECOND);
+    rig.send(8, &[command("lpush q after")]);
+    let after = rig.pop_unread(8, command("lpop q"));
+    for _ in 0..2 {
+        assert!(rig.recall(&[&before[..], &undone, &after].concat()));
+        let listed = Vec::from_iter(rig.state.ledger().iter().map(|it| it.item.clone()));
+        assert_eq!(listed, ["before", "after"]);
+        rig = restored(&copy_of(&rig), rig.time + SECOND);
+    }
+}
+
+#[test]
+fn a_job_that_was_put_back_is_not_listed_after_a_restore_and_many_later_put_backs() {
+    let rig = &mut Rig::new();
+    let ((put_back, _), old) = (pop_once(rig), rig.last_items(1));
+    rig.recall(&[]);
+    rig.send(2, &[put_back]);
+    let rig = &mut restored(&copy_of(rig), rig.time + SECOND);
+    mark_more_than_are_remembered(rig, rig.time + 9 * SECOND);
+    assert!(rig.recall(&old));
+    assert!(rig.labels("q").is_empty(), "it is listed again");
 }

@@ -15,7 +15,7 @@ impl Rig {
         self.report_unsent_of(2, first);
     }
 
-    fn report_unsent_of(&mut self, session: u64, first: u64) {
+    pub(super) fn report_unsent_of(&mut self, session: u64, first: u64) {
         let receipts =
             self.state.tables.sessions[&session].receipts.iter().filter(|it| it.number >= first);
         let ids = receipts.flat_map(|all| {
@@ -81,6 +81,65 @@ fn so_do_those_that_one_envelope_gave_to_different_sessions() {
     assert!(rig.state.has_settled_through(pushed));
     rig.run_returns();
     assert_eq!(rig.read("lrange q 0 -1"), items("a b"));
+}
+
+/// Each of four sessions pops, and each is reported only after the last one's items have gone back.
+#[test]
+fn so_do_those_that_are_reported_one_by_one_in_any_order() {
+    let orders = (0..256).map(|it| [0, 2, 4, 6].map(|shift| 4 + (it >> shift & 3)));
+    for order in orders.filter(|it| (4..8).all(|session| it.contains(&session))) {
+        for (pop, jobs) in [("lpop q 2", "a b c a a d b a e"), ("rpop q 2", "e a b d a a c b a")] {
+            let mut rig = Rig::new();
+            rig.run(&format!("rpush q {jobs}"));
+            (4..8).for_each(|session| _ = rig.send(session, &[command(pop)]));
+            for session in order {
+                rig.report_unsent_of(session, 0);
+                rig.run_returns();
+            }
+            assert_eq!(rig.read("lrange q 0 -1"), items(jobs), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_late_item_goes_behind_only_those_that_were_away_with_it_and_are_still_first() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b c d");
+    rig.send(2, &[command("lpop q 2")]);
+    rig.send(4, &[command("lpop q")]);
+    rig.report_unsent(0);
+    rig.run_returns();
+    assert_eq!(rig.run("lpop q"), Reply::bulk("a"));
+    rig.report_unsent_of(4, 0);
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("b c d"));
+    rig.pop_in_vain(&[command("lpop q")]);
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("b c d"));
+}
+
+#[test]
+fn an_item_that_its_return_hands_to_a_worker_in_vain_is_first_again() {
+    let mut rig = Rig::new();
+    rig.run("rpush q a b");
+    rig.pop_in_vain(&[command("lpop q 2")]);
+    rig.send(4, &[command("blpop q 0")]);
+    rig.run_returns();
+    rig.report_unsent_of(4, 0);
+    rig.run_returns();
+    assert_eq!(rig.read("lrange q 0 -1"), items("a b"));
+}
+
+#[test]
+fn a_late_flood_goes_behind_an_earlier_one() {
+    let (mut rig, jobs) = (Rig::new(), numbered("job", 16_001));
+    rig.run(&format!("rpush q{jobs}"));
+    [2, 4].into_iter().for_each(|session| _ = rig.send(session, &[command("lpop q 8000")]));
+    for session in [2, 4] {
+        rig.report_unsent_of(session, 0);
+        rig.run_returns();
+    }
+    assert!(rig.read("lrange q 0 -1") == items(jobs.trim()));
 }
 
 #[test]

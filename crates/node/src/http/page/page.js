@@ -10,8 +10,11 @@ const ROOMY_LANE_PX = 190;
 const HEALING_ROWS = 4;
 const UNCLAIMED_ROWS = 8;
 const SHARD_ROWS = 10;
+const USER_ROWS = 8;
 const STATES = {
   'open': ['', 'open'],
+  'log-only': ['', 'keeping the log'],
+  'loading': ['R', 'loading'],
   'closed': ['–', 'closed'],
   'healing': ['↑', 'healing'],
   'starting': ['S', 'starting'],
@@ -41,6 +44,7 @@ const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignif
 const count = number => compact.format(Math.round(number)).replace('K', 'k');
 const percent = share => `${Math.floor(share * 100)}%`;
 const row = (tag, cells) => html('tr', {}, cells.map(cell => html(tag, {}, cell)));
+const place = ({ slot }) => slot < 16384 ? `slot ${slot}` : `database ${1 + Math.floor((slot - 16384) / 1024)}`;
 const toneOf = regionIndex => `r${regionIndex % 6}`;
 
 function span(ms) {
@@ -272,12 +276,32 @@ function drawMoves({ moves }) {
 }
 
 function drawHottest({ load }) {
-  const place = ({ slot }) => slot < 16384 ? `slot ${slot}` : `database ${1 + Math.floor((slot - 16384) / 1024)}`;
   const line = (what, hot) => row('td', [what, hot.shard, count(hot.rate.reads), count(hot.rate.writes)]);
   fill('hottest',
     row('th', ['slot or key', 'shard', 'reads/s', 'writes/s']),
     load.slots.map(hot => line(place(hot), hot)),
     load.keys.map(hot => line(hot.name ?? `a key in ${place(hot)}`, hot)));
+}
+
+function drawTeams({ users, databases, load }) {
+  const share = ratio => `${(ratio * 100).toFixed(ratio < 0.1 ? 1 : 0)}%`;
+  const flagged = (number, tone) => html('td', { class: number ? tone : '' }, count(Math.ceil(number)));
+  fill('users',
+    row('th', ['user', 'commands/s', 'in/s', 'out/s', 'work', 'share', 'slowed/s', 'refused/s']),
+    users.filter((user, rank) => rank < USER_ROWS || user.slowed_per_s).map(user => html('tr', {},
+      [user.name, count(user.commands_per_s), bytes(user.received_bytes_per_s), bytes(user.sent_bytes_per_s),
+        share(user.work), user.share === null ? '–' : share(user.share)].map(text => html('td', {}, text)),
+      flagged(user.slowed_per_s, 'warning'), flagged(user.refused_per_s, 'critical'))));
+  byId('costly-section').hidden = load.costly.length === 0;
+  fill('costly',
+    row('th', ['key', 'shard', 'user', 'work']),
+    load.costly.map(key => row('td', [key.name ?? `a key in ${place(key)}`, key.shard, key.user, share(key.work)])));
+  byId('databases-section').hidden = databases.every(it => it.database === 0 && it.cap_bytes === null);
+  fill('databases',
+    row('th', ['database', 'keys', 'data', 'cap', 'of cap']),
+    databases.map(it => html('tr', {},
+      [it.database, count(it.keys), bytes(it.bytes), it.cap_bytes === null ? '–' : bytes(it.cap_bytes)].map(text => html('td', {}, text)),
+      html('td', { class: it.is_full ? 'warning' : '' }, it.cap_bytes === null ? '–' : percent(it.most_bytes_in_a_shard / it.cap_bytes)))));
 }
 
 function drawClients({ regions }) {
@@ -318,7 +342,7 @@ function draw(cluster) {
   const isOld = sample => time - sample.time > HISTORY_MS || sample.regions.length !== cluster.regions.length;
   while (isOld(samples[0])) samples.shift();
   [drawHeader, drawMap, drawLanes, drawShards, drawMoves, drawHottest, drawHealing, drawFindings, drawUnclaimed,
-    drawQueues, drawClients, drawLinks, drawWaits].forEach(part => part(cluster));
+    drawQueues, drawTeams, drawClients, drawLinks, drawWaits].forEach(part => part(cluster));
   drawChart('throughput', 'ops_per_s', count, true);
   drawChart('latency', 'pop_p99_ms', span, false);
 }

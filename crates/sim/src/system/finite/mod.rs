@@ -10,6 +10,7 @@ mod backlog;
 mod cpu;
 mod pipe;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) use backlog::Backlog;
@@ -98,12 +99,19 @@ pub(super) enum File {
 pub(super) struct Hardware {
     pub capacity: Capacity,
     interface: Pipe<Flow>,
+    /// When each link last began a packet.
+    packets: BTreeMap<Flow, Duration>,
     disk: Pipe<File>,
 }
 
 impl Hardware {
     pub fn new(capacity: Capacity) -> Hardware {
-        Hardware { capacity, interface: Pipe::default(), disk: Pipe::default() }
+        Hardware {
+            capacity,
+            interface: Pipe::default(),
+            packets: BTreeMap::new(),
+            disk: Pipe::default(),
+        }
     }
 
     /// When the last of these bytes will have left. They fill up the packets of any that still wait.
@@ -111,6 +119,8 @@ impl Hardware {
         let Capacity { scale, packets_per_second, network_bytes_per_second, .. } = self.capacity;
         let least = match flow {
             _ if self.interface.is_busy_with(now, flow) => 0.0,
+            // With no scaling, what one turn sends on a link shares a packet here as it really does.
+            Flow::Link(_) if scale == 1 && self.packets.insert(flow, now) == Some(now) => 0.0,
             Flow::Link(_) => f64::from(scale),
             _ => 1.0,
         };

@@ -12,8 +12,11 @@ use replica::Step;
 use wire::Op;
 use wire::holds::Loan;
 
+use super::excuses::Excuses;
 use super::model::WriteId;
 use crate::system::history::{Ask, Call};
+use crate::system::troubles::{AFTERMATH, Span};
+use crate::system::workload::bookers::JobAsk;
 use crate::system::workload::crossers;
 use crate::system::{Feature, History, Plan};
 
@@ -30,7 +33,7 @@ pub fn is_crossing(ask: &Ask, plan: &Plan) -> bool {
 }
 
 /// Whether it needs one of the keys that requests across shards hold.
-fn may_meet_hold(ask: &Ask) -> bool {
+pub fn may_meet_hold(ask: &Ask) -> bool {
     ask.commands().iter().flat_map(|it| it.split(' ')).any(crossers::is_shared)
         || matches!(ask, Ask::Watch(key) if crossers::is_shared(key))
         || matches!(ask, Ask::Flush { .. })
@@ -39,7 +42,16 @@ fn may_meet_hold(ask: &Ask) -> bool {
 /// A write to held keys waits its turn. This is when that has come at the latest, given when it was `taken_up`: once the
 /// requests across shards that other connections had sent by then for one of its keys have been answered, or once
 /// its node has last been told to wait, if that is sooner.
-pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) -> Duration {
+///
+/// In a fault it can lose its place, and the holds of a failed rival outlast that one's answer. A write that has any rival
+/// then has until its node's [last step](last_step) for it.
+pub fn turn_of(
+    history: &History,
+    plan: &Plan,
+    excuses: &Excuses,
+    call: &Call,
+    taken_up: Duration,
+) -> Duration {
     if call.ask.writes().is_empty() || !may_meet_hold(&call.ask) {
         return taken_up;
     }
@@ -53,22 +65,54 @@ pub fn turn_of(history: &History, plan: &Plan, call: &Call, taken_up: Duration) 
         Vec::from_iter(words.filter(|it| crossers::is_shared(it)).map(String::from))
     };
     let own = keys(call);
+    let competes = |it: &Call| {
+        is_crossing(&it.ask, plan)
+            && (own.is_empty() || keys(it).iter().any(|key| own.contains(key)))
+    };
     let is_rival = |it: &&Call| {
         it.answer.as_ref().is_some_and(|(at, _)| *at > taken_up)
             && it.connection != call.connection
-            && is_crossing(&it.ask, plan)
-            && (own.is_empty() || keys(it).iter().any(|key| own.contains(key)))
+            && competes(it)
     };
+    let span = taken_up..call.answered().clamp(taken_up, taken_up + LAST_TURN);
+    let may_hold_keys = |it: &Call| {
+        !std::ptr::eq(it, call)
+            && taken_up < it.answered().saturating_add(AFTERMATH)
+            && competes(it)
+    };
+    if excuses.has_any_fault_in(span.clone())
+        && history.calls.iter().take_while(|it| it.sent < span.end).any(may_hold_keys)
+    {
+        return last_step(history, call, &own, span);
+    }
     let earlier = history.calls.iter().take_while(|it| it.sent <= taken_up);
     // A flush needs every key, and so those of the writes of cache keys too.
     let of_cache = history.splits.iter().filter(|it| own.is_empty() && it.sent <= taken_up);
     let of_cache =
         of_cache.filter_map(|it| Some(it.answer.as_ref()?.0)).filter(|&at| at > taken_up);
-    let last =
-        earlier.filter(is_rival).map(Call::answered).chain(of_cache).max().unwrap_or(taken_up);
+    let of_jobs = history.bookings.iter().filter(|it| own.is_empty() && it.sent <= taken_up);
+    let of_jobs = of_jobs.filter(|it| matches!(it.ask, JobAsk::Enqueue(_) | JobAsk::Book(_)));
+    let of_jobs = of_jobs.map(|it| it.answer.as_ref().map_or(Duration::MAX, |it| it.0));
+    let rivals = earlier.filter(is_rival).map(Call::answered).chain(of_cache).chain(of_jobs);
+    let last = rivals.max().unwrap_or(taken_up).max(taken_up);
     let node = history.node_of(call);
     let told = history.deferrals.range((node, taken_up)..=(node, call.answered().max(taken_up)));
     told.map(|it| it.1).next_back().map_or(taken_up, |it| it.min(last).min(taken_up + LAST_TURN))
+}
+
+/// When in this span its node was last told to wait, or sent a hold or a decision for one of the `keys`, or else when slots
+/// last changed hands, since that has a request in line begin again.
+fn last_step(history: &History, call: &Call, keys: &[String], span: Span) -> Duration {
+    let node = history.node_of(call);
+    let end = call.answered().max(span.start);
+    let told = history.deferrals.range((node, span.start)..=(node, end));
+    let keys = keys.iter().map(|it| wire::fingerprint(it.as_bytes()));
+    let tried =
+        keys.flat_map(|it| history.attempts.range((node, it, span.start)..=(node, it, end)));
+    let moved =
+        history.maps.changes.iter().map(|it| it.0).filter(|it| (span.start..end).contains(it));
+    let steps = told.map(|it| it.1).chain(tried.map(|it| it.2)).chain(moved);
+    steps.max().unwrap_or(span.start).min(span.end)
 }
 
 /// Whether it may have to wait for a release. Of the reads, only `WATCH` does, and one that finds a new life over.
@@ -77,6 +121,7 @@ pub fn may_await_release(ask: &Ask, plan: &Plan) -> bool {
         Ask::Read(command) => command.split(' ').any(crossers::is_mortal),
         Ask::Flush { .. } => {
             plan.features.contains(Feature::Crossings)
+                || plan.features.contains(Feature::WholeJobs)
                 || plan.features.contains(Feature::Eviction) && plan.all_shards() > 1
         }
         _ => may_meet_hold(ask),

@@ -15,6 +15,7 @@ pub struct Excuses<'a> {
     by_node: Vec<OnceCell<Spells>>,
     /// For each shard, when one of its replicas may have been out of touch.
     by_shard: Vec<Spells>,
+    anywhere: Spells,
 }
 
 impl Excuses<'_> {
@@ -25,7 +26,13 @@ impl Excuses<'_> {
             let struck = history.troubles.among(&plan.hosts(shard));
             struck.prolonged(history.closures_of(|it| it == shard), Duration::MAX)
         };
-        Excuses { history, by_node, by_shard: (0..history.trails.len()).map(of_shard).collect() }
+        let by_shard = (0..history.trails.len()).map(of_shard).collect();
+        Excuses { history, by_node, by_shard, anywhere: history.troubles.anywhere() }
+    }
+
+    /// Whether any node felt a fault in this time.
+    pub fn has_any_fault_in(&self, span: Span) -> bool {
+        self.history.had_faults_by(span.end) && self.anywhere.touch(span)
     }
 
     pub fn at(&self, node: usize) -> &Spells {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::model::{Model, tried_as_read};
 use super::ownership::believed_owners;
 use super::pace::Pace;
-use super::pipelines::only_slot;
+use super::pipelines::{hands_out, only_slot, saves};
 use crate::system::history::{Answer, Ask, Call, CallId};
 use crate::system::troubles::{Span, Spells};
 use crate::system::workload::{large, scripted};
@@ -28,12 +28,15 @@ const DELIVERY: Duration = Duration::from_millis(500);
 /// A key that has given a node a job counts as busy there for at least this long after the reply.
 const BUSY_FOR: Duration = Duration::from_millis(1000);
 
+/// The least number of jobs that go as a convoy.
+const CONVOY_JOBS: usize = 4;
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     // On narrow links and behind tiny queues, the load decides how long a call takes.
     if !plan.bandwidths.is_empty() || plan.max_queued_bytes < usize::MAX {
         return Ok(());
     }
-    let judge = Judge { history, model, plan, unsettled: unsettled(history, plan) };
+    let judge = Judge { history, model, plan, unsettled: unsettled(history, model, plan) };
     let paces = Vec::from_iter((0..plan.nodes()).map(|node| Pace::at(node, history, plan)));
     let mut answered = vec![Vec::new(); history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
@@ -69,6 +72,8 @@ struct Ahead<'a> {
     /// The last watched transaction. That may wait for its turn, so no command for another shard goes before its answer,
     /// nor any write behind one.
     watched: Option<&'a Call>,
+    /// A hand-out waits for the answers of those that are for other shards.
+    saves: Vec<&'a Call>,
     is_strict: bool,
 }
 
@@ -117,6 +122,12 @@ impl<'a> Judge<'a> {
             leaves =
                 leaves.max(if ahead.is_strict { ahead.write_answered } else { ahead.write_leaves });
             leaves = leaves.max(turn_is_over);
+            ahead.saves.retain(|it| it.answered() >= call.sent);
+            if hands_out(self.model, call) {
+                let awaited = ahead.saves.iter().filter(|it| self.may_be_apart(call, it));
+                leaves = awaited.map(|it| it.answered()).fold(leaves, Duration::max);
+            }
+            ahead.saves.extend(saves(self.model, call).then_some(call));
             let follows_write = leaves < ahead.write_answered;
             leaves = if follows_write { leaves } else { leaves.max(ahead.reads_end) };
             let changes = if call.sent < ahead.write_answered {
@@ -175,6 +186,13 @@ impl<'a> Judge<'a> {
             self.model.slot_of(key) != self.model.slot_of(own)
                 && BTreeSet::from_iter([key, own].into_iter().flat_map(owners)).len() > 1
         })
+    }
+
+    /// Whether their gateway may have sent a write and an earlier one to different shards.
+    fn may_be_apart(&self, call: &Call, earlier: &Call) -> bool {
+        let Some(keys) = call.ask.key().zip(earlier.ask.key()) else { return true };
+        let owners = |key| believed_owners(self.history, self.model, earlier, key, call.answered());
+        BTreeSet::from_iter([keys.0, keys.1].into_iter().flat_map(owners)).len() > 1
     }
 
     /// No pop is tried from a key that has lately given its node a job.
@@ -236,8 +254,33 @@ fn is_long(call: &Call) -> bool {
     matches!(&call.ask, Ask::Read(it) | Ask::Write(it) if scripted::is_long(it))
 }
 
+/// When a connection had enough jobs unanswered for a convoy, and its node did hold keys for them. Others may meet those holds, and later their notice.
+fn convoys(history: &History, model: &Model) -> Vec<Span> {
+    let mut jobs = vec![(None, Vec::<Span>::new()); history.connections.len()];
+    for call in history.calls.iter().filter(|it| it.answer.is_some()) {
+        let (saved_at, spans) = &mut jobs[call.connection];
+        if hands_out(model, call) {
+            spans.extend(saved_at.take().map(|since| since..call.answered()));
+        } else if saves(model, call) {
+            saved_at.get_or_insert(call.sent);
+        }
+    }
+    let mut convoys = Vec::new();
+    for ((_, spans), connection) in jobs.iter().zip(&history.connections) {
+        let together = spans.windows(CONVOY_JOBS).map(|it| (&it[0], &it[CONVOY_JOBS - 1]));
+        let together = together.filter(|(first, last)| last.start <= first.end);
+        convoys.extend(together.map(|(first, last)| first.start..last.end).filter(|it| {
+            let span = (connection.node, it.start)..=(connection.node, it.end);
+            history.plain_holds.range(span).next().is_some()
+        }));
+    }
+    let first = convoys.iter().map(|it| it.start).min().unwrap_or(Duration::MAX);
+    convoys.extend(history.met_notices.iter().filter(|&&at| at >= first).map(|&at| at..at));
+    convoys
+}
+
 /// The times at which more than its own work may slow a call.
-fn unsettled(history: &History, plan: &Plan) -> Spells {
+fn unsettled(history: &History, model: &Model, plan: &Plan) -> Spells {
     let followed_by = |time| move |it: Span| it.start..it.end.saturating_add(time);
     // Each node starts at the time zero, and each lane is closed until its shard has been founded.
     let lanes = || history.closures.values().map(|it| it.iter().map(|&(from, to)| from..to));
@@ -260,7 +303,8 @@ fn unsettled(history: &History, plan: &Plan) -> Spells {
     let floods = history.broadcasts.messages.iter().filter(|it| it.padding > 0);
     let large = large.chain(floods.map(|it| (it.sent, &it.answer)));
     let large = large.map(|(sent, answer)| sent..answer.as_ref().map_or(sent, |it| it.0));
-    let hold_ups = foundings.chain(hand_overs).chain(steps).chain(large);
+    let hold_ups =
+        foundings.chain(hand_overs).chain(steps).chain(large).chain(convoys(history, model));
 
     // Every clock has just leapt by days when the audit begins.
     let audit = history.calls.get(history.audit).filter(|_| history.audit > 0);

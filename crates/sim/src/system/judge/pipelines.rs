@@ -12,9 +12,77 @@ use crate::system::{History, Plan, Verdict, promise};
 /// Bytes sent this long before an error arrived had reached the node before the error left it.
 const CROSSING: Duration = Duration::from_millis(12);
 
+/// A connection with no more hand-outs unanswered has each of them follow all its saves.
+const UNMIXED_JOBS: usize = 3;
+
 pub fn check(history: &History, model: &Model, plan: &Plan) -> Verdict {
     check_holes(history, model, plan)?;
+    check_whole_jobs(history, model)?;
     check_strict_pipelines(history, model)
+}
+
+fn has_write(call: &Call, passes: impl Fn(&keyspace::Command) -> bool) -> bool {
+    call.ask.writes().iter().any(|command| {
+        command
+            .split(' ')
+            .next()
+            .and_then(|name| keyspace::lookup(name.as_bytes()))
+            .is_some_and(&passes)
+    })
+}
+
+pub fn saves(model: &Model, call: &Call) -> bool {
+    model.is_script(&call.ask) || has_write(call, keyspace::Command::saves)
+}
+
+pub fn hands_out(model: &Model, call: &Call) -> bool {
+    model.is_script(&call.ask) || has_write(call, |it| it.hands_out)
+}
+
+/// Whether it is a hand-out behind a failed save, or follows such a one in its slot.
+fn follows_failed_save(history: &History, model: &Model, id: CallId) -> bool {
+    let call = &history.calls[id];
+    let failed = || {
+        let ahead = ahead_of(history, id).map(|it| &history.calls[it]);
+        ahead.filter(|it| it.error_code().is_some() && call.sent < it.answered())
+    };
+    let is_akin = |it| only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b);
+    failed().any(|it| saves(model, it))
+        && (hands_out(model, call) || failed().any(|it| hands_out(model, it) && is_akin(it)))
+}
+
+/// No hand-out is applied behind a save of its pipeline that was not, unless its connection may count as mixed.
+fn check_whole_jobs(history: &History, model: &Model) -> Verdict {
+    let mut failed: HashMap<usize, CallId> = HashMap::new();
+    for (id, call) in history.calls.iter().enumerate() {
+        if call.ask.begins_strict_pipeline() {
+            failed.remove(&call.connection);
+        }
+        if model.effect_of(id).is_none() {
+            let has_failed = matches!(call.error_code(), Some("TRYAGAIN" | "UNKNOWN" | "OOM"));
+            if has_failed
+                && has_write(call, keyspace::Command::saves)
+                && !raises_no_fence(history, model, id)
+            {
+                failed.insert(call.connection, id);
+            }
+        } else if let Some(&save) = failed.get(&call.connection)
+            && is_pipelined(&history.calls[save], call)
+            && has_write(call, |it| it.hands_out)
+            && model.is_sole(id)
+        {
+            let overlaps = |it: &&Call| {
+                it.connection == call.connection
+                    && it.sent <= call.answered()
+                    && it.answered() >= call.sent
+                    && hands_out(model, it)
+            };
+            if history.calls.iter().filter(overlaps).count() <= UNMIXED_JOBS {
+                check_passing(history, model, save, id)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Whether it is refused for an earlier write of its connection, whose own error is judged by itself.
@@ -22,7 +90,10 @@ pub fn is_cut(history: &History, model: &Model, id: CallId) -> bool {
     let call = &history.calls[id];
     let is_strict = says(call, "WB.WRITES STRICT to go on");
     let slot = |it: &Call| only_slot(model, it);
-    let is_akin = |it: &Call| slot(it).zip(slot(call)).is_none_or(|(a, b)| a == b);
+    let is_akin = |it: &Call| {
+        slot(it).zip(slot(call)).is_none_or(|(a, b)| a == b)
+            || says(call, "could lack its data") && follows_failed_save(history, model, id)
+    };
     let is_cause = |it: &Call| {
         matches!(it.error_code(), Some("TRYAGAIN" | "UNKNOWN" | "OOM"))
             && !it.ask.writes().is_empty()
@@ -36,7 +107,7 @@ pub fn is_cut(history: &History, model: &Model, id: CallId) -> bool {
 
 /// Whether it got `OOM`, or the error that a possible retry gets in its place behind one.
 pub fn lacked_room(call: &Call) -> bool {
-    call.error_code() == Some("OOM") || says(call, "to the same slot found no room")
+    call.error_code() == Some("OOM") || says(call, "found no room")
 }
 
 /// Whether it is pipelined behind a write that a full shard has refused, and that may have needed its slot.
@@ -45,7 +116,8 @@ pub fn follows_oom(history: &History, model: &Model, id: CallId) -> bool {
     ahead_of(history, id).map(|it| &history.calls[it]).any(|it| {
         lacked_room(it)
             && call.sent < it.answered()
-            && only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b)
+            && (only_slot(model, it).zip(only_slot(model, call)).is_none_or(|(a, b)| a == b)
+                || follows_failed_save(history, model, id))
             && model.may_meet_full_shard(history, it)
     })
 }
@@ -83,7 +155,7 @@ fn check_holes(history: &History, model: &Model, plan: &Plan) -> Verdict {
     Ok(())
 }
 
-/// `id` was applied, and `earlier_id`, in the same slot, was not.
+/// `id` was applied, and `earlier_id`, which it must not pass, was not.
 fn check_passing(history: &History, model: &Model, earlier_id: CallId, id: CallId) -> Verdict {
     let (earlier, call) = (&history.calls[earlier_id], &history.calls[id]);
     let is_aborted = model.effect_of(id).is_some_and(|(_, it)| match &it.answer {

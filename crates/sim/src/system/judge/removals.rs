@@ -54,8 +54,9 @@ fn name_of(removal: &Removal) -> String {
 
 fn check_replica(world: &World, model: &Model, shard: usize, found: &Found) -> Verdict {
     // The only replica that applied an envelope may have lost its disk before any peer could copy the records.
-    let gaps = &found.gaps;
-    promise!("history", gaps.is_empty() || world.has_lost_disks, "shard {shard} lacks {gaps:?}");
+    // On a small disk, the history gives way to the log.
+    let (gaps, may_lack) = (&found.gaps, world.has_lost_disks || world.has_small_disks);
+    promise!("history", gaps.is_empty() || may_lack, "shard {shard} lacks {gaps:?}");
     let mut unmatched = BTreeMap::<(Time, String), Vec<&Removal>>::new();
     for removal in found.removals.iter().filter(|it| it.moved_to.is_none()) {
         unmatched.entry((removal.time, name_of(removal))).or_default().push(removal);

@@ -6,6 +6,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use super::contract::{end_of_rehearsal, end_of_slowing};
+use super::crossings::{may_meet_hold, turn_of};
+use super::excuses::Excuses;
 use crate::system::history::{Answer, Ask, Call};
 use crate::system::troubles::{AFTERMATH, Trouble};
 use crate::system::{History, Plan, Verdict, promise};
@@ -24,13 +27,19 @@ fn aftermath(trouble: Trouble) -> Duration {
     }
 }
 
-pub fn check(history: &History, plan: &Plan) -> Verdict {
+pub fn check(history: &History, plan: &Plan, excuses: &Excuses) -> Verdict {
     let anywhere = history.troubles.felt_anywhere(aftermath);
     let may_queue =
         plan.paces_writes() || !plan.bandwidths.is_empty() || plan.max_queued_bytes < usize::MAX;
     let mut by_node = HashMap::new();
     let mut is_shared = Vec::from_iter(history.connections.iter().map(|it| it.hold.is_zero()));
+    // By connection, when its last write that may have taken turns was answered. The commands behind that wait too.
+    let mut turns_end = vec![Duration::ZERO; history.connections.len()];
     for (id, call) in history.calls.iter().enumerate() {
+        let taken_up = call.sent.max(turns_end[call.connection]);
+        if !call.ask.writes().is_empty() && may_meet_hold(&call.ask) {
+            turns_end[call.connection] = call.answered();
+        }
         is_shared[call.connection] &= may_share(&call.ask);
         if !is_shared[call.connection] || call.answer.is_none() || !history.had_faults_by(call.sent)
         {
@@ -47,13 +56,16 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
                 here.touch(span.clone())
                     || is_cut && anywhere.touch(span)
                     || plan.max_queued_bytes < usize::MAX && (is_cut || text.contains("overloaded"))
+                    || plan.has_tight_share() && (is_cut || text.contains("work_share"))
             }
             _ => {
-                may_queue
-                    || here.longest_calm(
-                        super::crossings::turn_of(history, plan, call, span.start).min(span.end)
-                            ..span.end,
-                    ) <= ANSWER_WITHIN
+                let began = || {
+                    let turn = turn_of(history, plan, excuses, call, taken_up.min(span.end));
+                    let put_off =
+                        end_of_rehearsal(history, call).max(end_of_slowing(history, call));
+                    turn.max(put_off).min(span.end)
+                };
+                may_queue || here.longest_calm(began()..span.end) <= ANSWER_WITHIN
             }
         };
         promise!("service after a heal", is_served, "{}", history.describe(id));

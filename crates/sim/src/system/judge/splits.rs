@@ -26,7 +26,7 @@ pub fn check(history: &History, plan: &Plan) -> Verdict {
         };
         promise!("split writes", is_true, "{call:?} wrote {written:?}");
         let is_excused = match answer.code() {
-            Some("OOM") => plan.max_memory < usize::MAX,
+            Some("OOM") => plan.max_memory < usize::MAX || !plan.database_caps.is_empty(),
             code => code.is_none() || history.had_faults_by(*at),
         };
         promise!("no errors", is_excused, "{call:?}");

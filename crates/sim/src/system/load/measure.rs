@@ -9,7 +9,7 @@ use resp::Reply;
 use super::Span;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Outcome {
+pub(in crate::system) enum Outcome {
     Done,
     /// Any error but `UNKNOWN`.
     Refused,
@@ -29,7 +29,7 @@ impl Outcome {
     }
 }
 
-pub(super) struct Sample {
+pub(in crate::system) struct Sample {
     pub sent: Duration,
     pub ended: Duration,
     pub outcome: Outcome,
@@ -48,7 +48,10 @@ pub struct Measure {
 }
 
 impl Measure {
-    pub(super) fn of<'a>(span: &Span, samples: impl Iterator<Item = &'a Sample>) -> Measure {
+    pub(in crate::system) fn of<'a>(
+        span: &Span,
+        samples: impl Iterator<Item = &'a Sample>,
+    ) -> Measure {
         let mut measure = Measure::default();
         for sample in samples {
             if sample.outcome == Outcome::Done && span.contains(&sample.ended) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use resp::Reply;
 
 pub use self::measure::Measure;
-use self::measure::{Outcome, Sample};
+pub(super) use self::measure::{Outcome, Sample};
 use super::history::ConnectionId;
 use super::{Verdict, World, promise};
 use crate::dice::Dice;
@@ -184,6 +184,12 @@ impl Load {
             source.send(world, &mut self.dice, &mut self.last_job);
         }
         Ok(())
+    }
+
+    /// How many calls of some traffic await their replies.
+    pub fn unanswered(&self, which: impl Fn(&Traffic) -> bool) -> usize {
+        let sources = self.sources.iter().filter(|source| which(&source.traffic));
+        sources.flat_map(|source| &source.lines).map(|line| line.sent.len()).sum()
     }
 
     /// What became of the calls that some traffic made in a span. Any that are still unanswered are

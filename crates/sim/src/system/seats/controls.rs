@@ -122,9 +122,13 @@ impl World {
     /// Runs `waybill drain` or `waybill replace`, until the seat has another holder.
     pub fn vacate(&mut self, seat: usize, accepts_risk: bool) {
         self.net.trace(|| format!("SEATS n{seat} is to be vacated"));
-        let generation = self.generation_of(seat);
-        self.fleet.orders.insert(seat, (generation, accepts_risk));
-        self.fleet.record.ordered.insert((seat, generation));
+        self.fleet.orders.insert(seat, (self.generation_of(seat), accepts_risk));
+        self.allow_vacating(seat);
+    }
+
+    /// Tells the judge that the seat's present holder may lose it without falling silent.
+    pub(in crate::system) fn allow_vacating(&mut self, seat: usize) {
+        self.fleet.record.ordered.insert((seat, self.generation_of(seat)));
     }
 
     /// Has the seat's holder restart when it gets its turn, as `waybill restart` does.

@@ -103,6 +103,8 @@ impl SeatFaults {
                 self.ends.push((world.now() + length, deed, station));
             }
             Deed::Pause => world.pause_station(station, length),
+            // `waybill drain` refuses it.
+            Deed::Drain if seat.is_some_and(|it| world.plan().is_only_a_gateway(it)) => {}
             Deed::Drain => seat.into_iter().for_each(|seat| world.vacate(seat, false)),
             Deed::Restart => seat.into_iter().for_each(|seat| world.restart_in_turn(seat)),
         }

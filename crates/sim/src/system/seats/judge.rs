@@ -70,7 +70,9 @@ impl World {
             .iter()
             .try_for_each(|it| self.judge_appointment(it))?;
         for seat in take(&mut self.fleet.record.stops) {
-            let mut peers = self.file.shards_on(seat).flat_map(|shard| self.file.hosts(shard));
+            // A shard that it has not taken up yet has no replica there to lose.
+            let shards = self.nodes[seat].file.shards_on(seat);
+            let mut peers = shards.flat_map(|shard| self.file.hosts(shard));
             let away = peers.find(|&&it| it != seat && self.is_member(it) && !self.is_serving(it));
             promise!(
                 "one seat at a time",
@@ -236,11 +238,12 @@ impl World {
         let region = self.plan().region(seat);
         let near = (0..self.plan().nodes()).filter(|&it| self.plan().region(it) == region);
         let near = near.filter(|&it| self.file.has_node(it));
-        let replicas =
-            |shard| self.hosted().filter(move |it| it.shard == shard).map(|it| &it.replica);
+        let replicas = |shard| self.voters().filter(move |it| it.0 == shard).map(|it| it.1);
         let lacks_only_one = |shard| {
-            let serving =
-                replicas(shard).filter(|it| it.is_serving() && it.order().open_term().is_some());
+            let serving = replicas(shard).filter(|it| match it.order().is_log_only() {
+                true => it.is_on_duty(),
+                false => it.is_serving() && it.order().open_term().is_some(),
+            });
             serving.filter(|it| it.lane() != region).count() + 1
                 == self.file.hosts(shard).len().max(3)
         };
@@ -252,6 +255,7 @@ impl World {
                 && self.notice_of(station).is_some_and(|it| Some(it.level) >= level)
         };
         self.is_vacant(seat)
+            && !self.plan().is_only_a_gateway(seat)
             && self.file.shards_on(seat).all(lacks_only_one)
             && 2 * (1 + near.clone().filter(|&it| self.is_up(it)).count()) > near.count()
             && (0..self.fleet.stations.len()).any(can_take)

@@ -4,6 +4,7 @@
 //! are set once and expire. A value therefore says exactly which writes its reader saw. In some runs
 //! keys are also deleted, flushed and given other expiries, so that their absence recurs.
 
+pub mod bookers;
 pub mod broadcast;
 mod cache;
 mod consumers;

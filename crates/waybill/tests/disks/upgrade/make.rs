@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::rig::succeeds;
 use super::site::Site;
-use super::{EXPIRY, UPLOAD_BYTES, pipelined, second_level, today, unclaimed};
+use super::{EXPIRY, UPLOAD_BYTES, later_levels, pipelined, today, unclaimed};
 use crate::common::{call, eventually, text};
 
 /// What the released program told its clients.
@@ -43,8 +43,8 @@ pub fn run_and_kill(site: &mut Site, released: &str, keys: usize) {
     let client = &mut site.client(0);
     let mut told = fill(site, keys);
     if site.shape.level >= 2 {
-        second_level::fill(client);
-        told.archived = Some(second_level::await_archive(site, released));
+        later_levels::fill(client);
+        told.archived = Some(later_levels::await_archive(site, released));
     }
     let told = Mutex::new(told);
     succeeds(site.command(released, "backup --name n0 --to backup"));

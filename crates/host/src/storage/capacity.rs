@@ -1,0 +1,173 @@
+//! Decides how much data a disk has room for, and how much of the disk the log may use.
+//!
+//! A replica needs room for two checkpoints and the log between them. A shard that grew past that could not cut its
+//! log again, even after deletes. So it refuses new data first. On a small disk the log gives way to the data, down to
+//! a sixth of the disk. The replicas of a node share one disk, and each leaves alone what the others may need.
+
+use store::Space;
+
+const LEAST_LOG_BYTES: u64 = 16 << 20;
+/// A log that follows the data changes its size in such steps.
+const LOG_STEP: u64 = 256 << 20;
+const LEAST_RESERVE_BYTES: u64 = 4 << 20;
+
+/// The sizes for a replica's files.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sizes {
+    /// For [`store::Log::resize`]. It is what the settings and the data ask for, unless the disk is too small for that.
+    pub log_bytes: u64,
+    /// For [`store::Log::keep_reserve`]. It is part of `log_bytes`.
+    pub reserve_bytes: u64,
+}
+
+/// What some replicas on one disk may yet take of its free room, with the data that they have.
+#[derive(Clone, Copy, Default)]
+pub struct Claims {
+    replicas: u64,
+    bytes: u64,
+}
+
+impl std::iter::Sum for Claims {
+    fn sum<I: Iterator<Item = Claims>>(all: I) -> Claims {
+        all.fold(Claims::default(), |sum, it| Claims {
+            replicas: sum.replicas + it.replicas,
+            bytes: sum.bytes + it.bytes,
+        })
+    }
+}
+
+pub(super) struct Capacity {
+    log_size: u64,
+    /// More than that, if the log follows large data. It gets only room that the data leaves.
+    wanted_log_bytes: u64,
+    space: Space,
+    data_bytes: u64,
+    others: Claims,
+}
+
+impl Capacity {
+    pub fn new(log_size: u64, space: Space) -> Capacity {
+        Capacity {
+            log_size,
+            wanted_log_bytes: log_size,
+            space,
+            data_bytes: 0,
+            others: Claims::default(),
+        }
+    }
+
+    pub fn note_space(&mut self, space: Space) {
+        self.space = space;
+    }
+
+    pub fn note_data(&mut self, bytes: u64) {
+        self.data_bytes = bytes;
+    }
+
+    /// Scattered writes make each checkpoint rewrite all the data, and one is due at half of the log. With a log of four
+    /// fifths of the data, checkpoints therefore write under three times as much as the log.
+    pub fn grow_log_with(&mut self, data_bytes: u64) {
+        self.wanted_log_bytes = self.log_size.max(data_bytes / 5 * 4 / LOG_STEP * LOG_STEP);
+    }
+
+    pub fn claim(&self) -> Claims {
+        let needed = 2 * self.data_bytes + with_margin(self.least_log_bytes());
+        Claims { replicas: 1, bytes: needed.saturating_sub(self.space.used_bytes) }
+    }
+
+    /// `all` includes the present [`Capacity::claim`].
+    pub fn note_claims(&mut self, all: Claims) {
+        self.others = Claims { replicas: all.replicas - 1, bytes: all.bytes - self.claim().bytes };
+    }
+
+    pub fn most_data_bytes(&self) -> u64 {
+        let log = self.least_log_bytes();
+        // Its own files never take the margin, so something else has filled the disk.
+        if self.space.free_bytes < log / 16 {
+            return 0;
+        }
+        let room = self.space.used_bytes.saturating_add(self.space.free_bytes);
+        room.saturating_sub(self.others.bytes + with_margin(log)) / 2
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let unclaimed = 2 * self.most_data_bytes().saturating_sub(self.data_bytes);
+        let share = unclaimed / 3 * 2 / (self.others.replicas + 1);
+        let for_data = (self.data_bytes / 16).next_multiple_of(LEAST_RESERVE_BYTES);
+        Sizes {
+            log_bytes: self.wanted_log_bytes.min(self.least_log_bytes().saturating_add(share)),
+            reserve_bytes: for_data.max(LEAST_RESERVE_BYTES).min(self.log_size / 16),
+        }
+    }
+
+    fn least_log_bytes(&self) -> u64 {
+        let free = self.space.free_bytes / (self.others.replicas + 1);
+        self.log_size.min(LEAST_LOG_BYTES.max(self.space.used_bytes.saturating_add(free) / 6))
+    }
+}
+
+/// The margin is for the writes in flight as the shard becomes full, the history, and the folder's small files.
+fn with_margin(log_bytes: u64) -> u64 {
+    log_bytes + log_bytes / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn replica(free: u64, used: u64, data: u64) -> Capacity {
+        let space = Space { free_bytes: free * MIB, used_bytes: used * MIB };
+        let mut capacity = Capacity::new(1024 * MIB, space);
+        capacity.note_data(data * MIB);
+        capacity
+    }
+
+    #[test]
+    fn a_disk_of_the_advised_size_limits_neither_the_data_nor_the_log() {
+        // Of twice the data, the log and the history, the last is half used.
+        let capacity = replica(8192 + 1024 + 512, 8192, 8192);
+        assert_eq!(capacity.most_data_bytes(), 8192 * MIB);
+        assert_eq!(capacity.sizes(), Sizes { log_bytes: 1024 * MIB, reserve_bytes: 64 * MIB });
+    }
+
+    #[test]
+    fn the_log_grows_with_large_data_as_far_as_the_data_leaves_room() {
+        for (disk, data, log) in
+            [(200_000, 1000, 1024), (200_000, 25_600, 20_480), (55_736, 25_600, 3024)]
+        {
+            let mut capacity = replica(disk - data, data, data);
+            let most = capacity.most_data_bytes();
+            capacity.grow_log_with(data * MIB);
+            assert_eq!((capacity.sizes().log_bytes, capacity.most_data_bytes()), (log * MIB, most));
+        }
+    }
+
+    #[test]
+    fn on_a_small_disk_the_log_gives_way_to_the_data() {
+        for (data, log) in [(0, 160), (45, 100), (90, 40), (100, 40)] {
+            let capacity = replica(240 - data, data, data);
+            assert_eq!(capacity.most_data_bytes(), 90 * MIB);
+            assert_eq!(capacity.sizes().log_bytes, log * MIB);
+        }
+    }
+
+    #[test]
+    fn a_disk_that_something_else_has_filled_takes_no_data_whatever_the_spares_hold() {
+        assert_eq!(replica(0, 700, 10).most_data_bytes(), 0);
+    }
+
+    #[test]
+    fn one_replica_may_take_what_its_neighbours_do_not_need() {
+        let mut replicas = [replica(50_000, 30_000, 30_000), replica(50_000, 1000, 1000)];
+        for _ in 0..2 {
+            let all = replicas.iter().map(Capacity::claim).sum();
+            replicas.iter_mut().for_each(|it| it.note_claims(all));
+        }
+        // Either may grow by half of what is left after the next checkpoints and the logs.
+        let left = 50_000 - 31_000 - 2 * 1536;
+        let limits = replicas.map(|it| it.most_data_bytes() / MIB);
+        assert_eq!(limits, [30_000 + left / 2, 1000 + left / 2]);
+    }
+}

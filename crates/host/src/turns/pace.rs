@@ -1,0 +1,95 @@
+//! How long a thread rests between its rounds of turns, and what it puts off while its machine is full.
+//!
+//! Only a node that shares a core rests. Each rest ends a little late, by the time that the thread waits for a core. The
+//! longer that is, the more work the node does at once: reads gather, rests grow, and so do the ticks of its shards. That costs
+//! less for each command, so the machine's queues stay short, and pops pass. See journal/crowded-machine.md.
+
+use std::time::Duration;
+
+use crate::Settings;
+
+/// Reads gather for about this many times the wait for a core. The higher it is, the shorter that wait stays.
+const GAIN: u32 = 100;
+
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    /// The least time between two rounds.
+    pub interval: Duration,
+    /// The same while the thread is idle. Heartbeats and pings then share its few wake-ups.
+    idle_interval: Duration,
+    /// How long a thread that forwards reads polls before it sleeps.
+    pub spin: Duration,
+    /// How late its last rests have ended, on average.
+    core_wait: Duration,
+}
+
+/// What a thread tells its parts before each turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Circumstances {
+    /// The part needs a thread of its own.
+    pub is_busy: bool,
+    /// The machine is full.
+    pub is_starved: bool,
+    /// The least time until the next round.
+    pub rest: Duration,
+    /// How much longer the input of connections that only read may gather.
+    pub readers_gather: Duration,
+}
+
+impl Pace {
+    pub fn of(settings: Settings) -> Pace {
+        let resting = Pace::resting(settings.turn_interval(), settings.idle_turn_interval());
+        Pace { spin: settings.spin(), ..resting }
+    }
+
+    pub(super) fn resting(interval: Duration, idle_interval: Duration) -> Pace {
+        Pace { interval, idle_interval, ..Pace::default() }
+    }
+
+    pub(super) fn note_rest(&mut self, overslept: Duration) {
+        // A longer wait is a pause.
+        self.core_wait = (self.core_wait * 15 + overslept.min(self.interval * 2)) / 16;
+    }
+
+    /// A thread that has only one part is busy. It then holds up many other nodes, and so rests less.
+    pub(super) fn circumstances(&self, is_busy: bool, is_idle: bool) -> Circumstances {
+        let Pace { interval, idle_interval, core_wait, .. } = *self;
+        let strain = (core_wait * GAIN).saturating_sub(interval * 2).min(interval * 32);
+        let rest = match (is_idle, is_busy) {
+            (true, _) => idle_interval,
+            (false, true) => interval / 8,
+            (false, false) => (interval + strain / 8).min(interval * 2).min(idle_interval),
+        };
+        Circumstances { is_busy, is_starved: strain > interval * 4, rest, readers_gather: strain }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rest and the readers' gathering in milliseconds, and whether ticks grow, after rests that ended so late.
+    fn after(interval: u64, is_busy: bool, waits: &[(usize, u64)]) -> (u128, u128, bool) {
+        let interval = Duration::from_millis(interval);
+        let mut pace = Pace::resting(interval, interval * 3);
+        for &(count, micros) in waits {
+            (0..count).for_each(|_| pace.note_rest(Duration::from_micros(micros)));
+        }
+        let it = pace.circumstances(is_busy, false);
+        (it.rest.as_millis(), it.readers_gather.as_millis(), it.is_starved)
+    }
+
+    #[test]
+    fn reads_give_way_as_the_machine_fills_and_for_no_longer() {
+        assert_eq!(after(10, false, &[(99, 150)]), (10, 0, false));
+        assert_eq!(after(10, false, &[(99, 1000)]), (19, 79, true));
+        assert_eq!(after(10, false, &[(99, 900_000)]), (20, 320, true));
+        assert_eq!(after(10, false, &[(99, 900_000), (99, 150)]), (10, 0, false));
+    }
+
+    #[test]
+    fn a_busy_thread_rests_less_and_one_with_its_own_core_puts_nothing_off() {
+        assert_eq!(after(8, true, &[(99, 5000)]).0, 1);
+        assert_eq!(after(0, false, &[(99, 5000)]), (0, 0, false));
+    }
+}

@@ -1,0 +1,233 @@
+//! A restored copy touches neither the original's machines nor its archive, and an undo takes a rehearsal back whole.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use super::applying::Operator;
+use super::planning::{HOLDERS, await_archive, await_reply};
+use super::*;
+
+fn table(store: &Path) -> String {
+    format!("backup = {{ to = 'file://{}', log_every = '1s' }}\n", store.display())
+}
+
+fn archiving(shards: usize, spares: usize, store: &Path) -> TestCluster {
+    let cluster = start(shards, spares, &(table(store) + NEVER));
+    await_reply(&cluster, "ap-0", &["SET", "whose", "real"]);
+    await_archive(&cluster, store);
+    cluster
+}
+
+fn config(cluster: &TestCluster) -> cluster::Config {
+    cluster::Config::load(&cluster.config_path()).unwrap()
+}
+
+fn hosts_file(cluster: &TestCluster) -> Operator {
+    Operator { path: cluster.config_path(), password: None }
+}
+
+/// Empty machines at other addresses, whose file has the original's name and these settings.
+fn site_for_copy(original: &TestCluster, spares: usize, settings: &str) -> TestCluster {
+    let site = start(1, spares, NEVER);
+    site.kill("all").unwrap();
+    site.wipe("all").unwrap();
+    let [old, new] = [&site, original].map(|it| format!("cluster = \"{}\"", config(it).cluster));
+    hosts_file(&site).replace(&old, &new).set(settings);
+    site
+}
+
+fn restore_all(cluster: &TestCluster, options: &str) -> String {
+    let restore =
+        |it: lab::Node| succeeds(cluster, &format!("restore --name {} {options}", it.name));
+    cluster.nodes().unwrap().into_iter().map(restore).collect()
+}
+
+fn objects(folder: &Path) -> BTreeSet<PathBuf> {
+    let within = |it: PathBuf| if it.is_dir() { objects(&it) } else { [it].into() };
+    folder.read_dir().unwrap().flatten().flat_map(|it| within(it.path())).collect()
+}
+
+fn await_absence(cluster: &TestCluster, name: &str, file: &str) {
+    eventually(file, || (!cluster.data_dir(name).join(file).exists()).then_some(()));
+}
+
+#[test]
+fn a_copys_plan_seats_none_of_the_originals_spares() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 1, store.path());
+    succeeds(&real, "drain eu-0");
+    let is_recorded = |it: &PathBuf| it.ends_with("holders/eu-spare-0");
+    eventually("the holder's record", || {
+        objects(store.path()).iter().any(is_recorded).then_some(())
+    });
+    let (copy, from) =
+        (site_for_copy(&real, 0, ""), format!("--from file://{}", store.path().display()));
+    let plan = succeeds(&copy, &format!("plan-restore {from} --archive none --to plan"));
+    assert!(!plan.contains("eu-spare-0"), "{plan}");
+    restore_all(&copy, &format!("{from} --plan plan"));
+    copy.start("all").unwrap();
+    await_reply(&copy, "eu-0", &["SET", "whose", "copy"]);
+    await_absence(&copy, "eu-0", "restored");
+    await_archive(&real, store.path());
+    assert_eq!(await_reply(&real, "eu-spare-0", &["GET", "whose"]), Reply::bulk("real"));
+
+    let own = succeeds(&real, &format!("plan-restore {from} --archive keep --to plan"));
+    assert!(own.contains("eu-spare-0 has the seat of eu-0"), "{own}");
+}
+
+#[test]
+fn a_copy_whose_file_has_kept_one_of_the_originals_spares_is_refused() {
+    let real = start(1, 1, NEVER);
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let copy = site_for_copy(&real, 1, "");
+    let [old, new] = [&copy, &real].map(|it| format!("peer = \"{}\"", config(it).spares[0].peer));
+    let (file, from) = (hosts_file(&copy), format!("--from {}/whole", real.dir().display()));
+    file.replace(&old, &new);
+    let plan = format!("plan-restore {from} --archive none --to {}/plan", copy.dir().display());
+    for words in [plan, format!("restore --name eu-0 {from}")] {
+        file.runs(&words, 1, "would join the two clusters");
+    }
+}
+
+#[test]
+fn a_copy_with_the_originals_table_writes_nothing_until_it_is_declared_the_replacement() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let (from, name) = (format!("--from {}/whole", real.dir().display()), config(&real).cluster);
+    real.kill("all").unwrap();
+    let (copy, before) = (site_for_copy(&real, 0, &table(store.path())), objects(store.path()));
+    let printed = restore_all(&copy, &from);
+    copy.start("all").unwrap();
+    await_reply(&copy, "eu-0", &["SET", "whose", "copy"]);
+    await_finding(&copy, "a cluster on other machines");
+    assert!(printed.contains("NOTHING WILL BE ARCHIVED"), "{printed}");
+    assert_eq!(objects(store.path()), before);
+
+    fs::remove_dir_all(store.path().join(name).join("machines")).unwrap();
+    await_archive(&copy, store.path());
+}
+
+#[test]
+fn a_plan_gives_the_archive_to_other_machines_only_once_the_original_has_stopped() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    let from = format!("--from file://{}", store.path().display());
+    let next = site_for_copy(&real, 0, &table(store.path()));
+    succeeds(&next, &format!("plan-restore {from} --archive file --to plan"));
+    // A busy machine can make the original miss an upload, and then it passes for stopped.
+    eventually("a refusal", || {
+        next.wipe("eu-0").unwrap();
+        let printed = waybill(&next, &format!("restore --name eu-0 {from} --plan plan")).1;
+        printed.contains("is still writing").then_some(())
+    });
+    real.kill("all").unwrap();
+    restore_all(&next, &format!("{from} --plan plan"));
+    next.start("all").unwrap();
+    await_archive(&next, store.path());
+}
+
+#[test]
+fn a_cluster_that_changes_all_its_addresses_keeps_its_archive() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    for name in HOLDERS {
+        eventually("its admission", || {
+            real.data_dir(name).join("own-archive").exists().then_some(())
+        });
+    }
+    real.kill("all").unwrap();
+    let moved = site_for_copy(&real, 0, &table(store.path()));
+    for name in HOLDERS {
+        _ = fs::remove_dir(moved.data_dir(name));
+        fs::rename(real.data_dir(name), moved.data_dir(name)).unwrap();
+    }
+    moved.start("all").unwrap();
+    await_archive(&moved, store.path());
+}
+
+#[test]
+fn a_shard_whose_hosts_all_name_the_archive_leaves_it_alone_while_anothers_do_not() {
+    let store = tempfile::tempdir().unwrap();
+    let cluster = archiving(2, 0, store.path());
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("all").unwrap();
+    cluster.wipe("all").unwrap();
+    let (before, [stale, edited]) =
+        (objects(store.path()), ["stale", "edited"].map(|it| Operator::named(&cluster, it)));
+    edited.replace(&table(store.path()), "");
+    let from = format!("--from {}/whole", cluster.dir().display());
+    for (file, shard) in [(&stale, "0"), (&edited, "1")] {
+        for name in HOLDERS.map(|it| it.replace('0', shard)) {
+            file.runs(&format!("restore --name {name} {from}"), 0, "Restored");
+        }
+    }
+    // A node reads the hosts' file as it starts.
+    cluster.start(&HOLDERS.join(",")).unwrap();
+    for name in HOLDERS {
+        eventually("a start", || {
+            (cluster.log(name).matches("listening").count() > 1).then_some(())
+        });
+    }
+    fs::write(cluster.config_path(), edited.text()).unwrap();
+    cluster.start("all").unwrap();
+    await_finding(&cluster, "backup-late");
+    assert_eq!(objects(store.path()), before);
+    assert!(cluster.log("us-east-0").contains("until most nodes of shard 1"));
+}
+
+/// Stops the cluster, and restores these nodes from a plan with no archive. Returns the id by which each is undone.
+fn rehearse_in_place(cluster: &TestCluster, store: &Path, names: &[&str]) -> Vec<String> {
+    let from = format!("--from file://{}", store.display());
+    cluster.kill("all").unwrap();
+    succeeds(cluster, &format!("plan-restore {from} --archive none --to plan"));
+    let restore = |name| {
+        let printed =
+            succeeds(cluster, &format!("restore --name {name} {from} --plan plan --replace"));
+        printed.split_once("with --id ").unwrap().1[..8].to_owned()
+    };
+    names.iter().map(restore).collect()
+}
+
+fn store_of(cluster: &TestCluster, name: &str) -> Option<cluster::StoreUrl> {
+    node::news::last_in_force(&cluster.config_path(), name).unwrap().backup.to
+}
+
+#[test]
+fn an_undo_before_any_start_takes_the_plans_file_back_and_so_does_its_reversal() {
+    let store = tempfile::tempdir().unwrap();
+    let cluster = archiving(1, 0, store.path());
+    rehearse_in_place(&cluster, store.path(), &["eu-0"]);
+    for (options, has_store) in
+        [("", true), (" --to shard-0.undone-1", false), (" --to shard-0.undone-2", true)]
+    {
+        succeeds(&cluster, &format!("undo-restore --name eu-0{options}"));
+        assert_eq!(store_of(&cluster, "eu-0").is_some(), has_store, "{options}");
+    }
+    cluster.start("all").unwrap();
+    await_archive(&cluster, store.path());
+    await_absence(&cluster, "eu-0", "earlier-news");
+    hosts_file(&cluster).runs("config", 0, "revision = 1");
+}
+
+#[test]
+fn an_undo_of_a_rehearsal_that_has_served_brings_the_archive_back() {
+    let store = tempfile::tempdir().unwrap();
+    let cluster = archiving(1, 1, store.path());
+    let ids = rehearse_in_place(&cluster, store.path(), &HOLDERS);
+    cluster.start("all").unwrap();
+    await_reply(&cluster, "eu-0", &["SET", "whose", "copy"]);
+    HOLDERS.iter().for_each(|name| await_absence(&cluster, name, "restored"));
+    eventually("a spare to have the plan's file", || {
+        store_of(&cluster, "eu-spare-0").is_none().then_some(())
+    });
+    cluster.kill("all").unwrap();
+    for (name, id) in HOLDERS.iter().zip(ids) {
+        succeeds(&cluster, &format!("undo-restore --name {name} --id {id}"));
+    }
+    cluster.start("all").unwrap();
+    assert_eq!(await_reply(&cluster, "eu-0", &["GET", "whose"]), Reply::bulk("real"));
+    await_archive(&cluster, store.path());
+    eventually("the spare to have the store", || store_of(&cluster, "eu-spare-0"));
+}
