@@ -100,8 +100,8 @@ impl Gateway {
                     (GatewayId::FIRST, Body::Report(self.report(has_tally, false)))
                 }
                 Dispatch::Answer { number, is_last } => {
-                    self.node.duty.iter_mut().for_each(|duty| duty.answered = number);
-                    (GatewayId::FIRST, Body::Report(self.report(true, is_last)))
+                    let report = Report { answers: Some(number), ..self.report(true, is_last) };
+                    (GatewayId::FIRST, Body::Report(report))
                 }
             };
             self.node.publish_share();
@@ -193,7 +193,7 @@ impl Gateway {
         let duty = self.node.duty.as_mut().expect("only a reading gateway reports");
         duty.has_retired = is_last;
         Report {
-            answered: duty.answered,
+            answers: None,
             ended: std::mem::take(&mut duty.ended),
             tally: has_tally.then(|| Box::new(Tally::take_from(&mut self.node.server))),
             busy: self.busy,

@@ -64,8 +64,8 @@ pub enum Order {
 /// What a reading gateway tells the first gateway.
 #[derive(Default)]
 pub struct Report {
-    /// The last roll call that it has heard.
-    pub answered: u64,
+    /// The roll call that this report answers, if any.
+    pub answers: Option<u64>,
     /// See [`crate::Gateway::set_busy`].
     pub busy: f32,
     /// In how many shards it can read by the nearest replica.
@@ -95,7 +95,6 @@ pub enum Dispatch {
 /// What a reading gateway keeps for its next report.
 #[derive(Default)]
 pub struct Duty {
-    pub answered: u64,
     pub ended: usize,
     pub has_retired: bool,
 }

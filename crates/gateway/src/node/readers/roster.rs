@@ -29,6 +29,7 @@ struct Reader {
     unfit_since: Option<Duration>,
     lent: usize,
     busy: f32,
+    /// It owes no answer to this roll call or an earlier one. It never hears those from before its start.
     answered: u64,
     heard: Duration,
 }
@@ -151,7 +152,8 @@ impl Roster {
     ) -> Vec<ClientId> {
         let reader = self.reader(id);
         reader.lent -= report.ended;
-        (reader.busy, reader.answered, reader.heard) = (report.busy, report.answered, now);
+        (reader.busy, reader.heard) = (report.busy, now);
+        reader.answered = report.answers.unwrap_or(reader.answered);
         let is_fit = report.readable >= readable.max(usize::from(reader.phase == Phase::Starting));
         reader.unfit_since = (!is_fit).then(|| reader.unfit_since.unwrap_or(now));
         let is_hopeless = reader.unfit_since.is_some_and(|since| now >= since + UNFIT_MAX);
@@ -248,5 +250,37 @@ impl Roster {
 
     fn reader(&mut self, id: GatewayId) -> &mut Reader {
         self.readers.get_mut(&id).expect("a reading gateway is listed until its last report")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn grow_to(roster: &mut Roster, most: usize) {
+        let read_sharing = ReadSharing { most, are_fixed: true, reads_in_row: 1 };
+        roster.review(NOW, read_sharing, (0.0, 0), || true);
+        assert_eq!(roster.count(), most);
+    }
+
+    fn hear(roster: &mut Roster, id: u32, answers: Option<u64>) -> Vec<ClientId> {
+        let report = Report { answers, readable: 1, ..Report::default() };
+        roster.take_report(NOW, (GatewayId(id), &report), 1)
+    }
+
+    #[test]
+    fn a_roll_call_does_not_wait_for_a_reader_that_started_after_it() {
+        let (roster, caller) = (&mut Roster::default(), 7);
+        grow_to(roster, 1);
+        hear(roster, 1, None);
+        let call = roster.call_roll(true, Some(caller));
+        grow_to(roster, 2);
+        assert_eq!(hear(roster, 2, None), []);
+        assert_eq!(hear(roster, 1, Some(call)), [caller]);
+        hear(roster, 1, None);
+        roster.end_turn();
+        assert!(roster.is_answered(call) && roster.may_lend());
     }
 }
