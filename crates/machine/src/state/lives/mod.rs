@@ -160,9 +160,16 @@ impl Tables {
             .map(move |it| (it, age + self.ageing.written_off()))
     }
 
-    /// The calendar by which to date the ends of lives for another server.
-    pub fn calendar_for_lives(&self) -> Calendar {
+    fn calendar_for_lives(&self) -> Calendar {
         self.later_calendar(self.calendar()).unwrap_or(self.calendar())
+    }
+
+    /// The calendar with which `Keyspace::list_slot` dates the ends of lives for another server. That adds all that was
+    /// written off, while commands leave out the last few milliseconds.
+    pub fn calendar_for_listing(&self) -> Calendar {
+        let undated = self.written_off() as i64 - self.ageing.dated();
+        let of_commands = Calendar::from_millis(self.calendar().millis() - undated);
+        self.later_calendar(self.calendar()).unwrap_or(of_commands)
     }
 
     /// The calendar of the replicas' wall clocks, if `calendar` is behind that, as it is for a while after order time
