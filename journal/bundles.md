@@ -1,7 +1,7 @@
 # Neighbours in a pipeline commit as one request
 
 **Decision.** Bookings that follow each other in a pipeline go as one transaction by [parts](parallel-commit.md), and so do the saves and pushes of several jobs. Such a *bundle* has one op in each shard.
-A worker's next take follows its bookings' decision at once. A part may give a life. The code is in `gateway/src/pipeline/{bundles,parts,parallel}.rs`.
+A part may give a life. The code is in `gateway/src/pipeline/{bundles,parts,parallel}.rs`.
 
 ## The problem
 
@@ -26,6 +26,8 @@ An op with several slots is then one of the model's schedules. The model got two
 Only lists that `WB.TAKE` serves get bundles of enqueues. The rule would do for any list, but the simulator's general judge replays each command from one log entry, and does not know parts.
 
 ## The take behind a booking
+
+This was built, and has [since been taken out](bugs/take-outlived-its-booking.md), since it broke a promise.
 
 The take follows the decision in the queue's shard, so it is void if that is. But another part can be refused after the take has run, and the booking can then not come again in the order sent. It gets `TRYAGAIN`.
 

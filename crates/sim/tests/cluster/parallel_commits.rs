@@ -371,7 +371,7 @@ fn a_stale_token_fails_no_other_booking_ahead_of_a_take_though_the_gateway_is_la
 }
 
 #[test]
-fn the_next_take_goes_in_the_same_commit_as_a_booking() {
+fn a_booking_and_the_take_behind_it_have_a_commit_each() {
     let mut scene = Scene::new(Enqueue::Pipeline);
     let commands = scene.spread(Enqueue::Pipeline, 1..8);
     scene.timed(scene.producer, &commands);
@@ -379,10 +379,46 @@ fn the_next_take_goes_in_the_same_commit_as_a_booking() {
     for job in 2..8 {
         commands.push(scene.take());
         let (took, reply) = scene.timed(scene.worker, &commands);
-        assert!(took < scene.commit * 5 / 4, "{job}: {took:?}, not {:?}", scene.commit);
+        assert!(took < scene.commit * 9 / 4, "{job}: {took:?}, not {:?}", scene.commit);
         commands = scene.bookings_in(&reply);
     }
     assert_eq!(scene.states(1..8).concat(), "booked".repeat(6) + "queued");
+}
+
+/// The worker has just booked another job in the same way, so nothing foretells the trouble.
+fn booking_and_take(scene: &mut Scene) -> Vec<String> {
+    let commands = [2..3, 1..2, 4..5].map(|it| scene.spread(Enqueue::Pipeline, it)).concat();
+    scene.timed(scene.producer, &commands);
+    let first = scene.bookings(0..1);
+    scene.timed(scene.worker, &first);
+    let mut commands = scene.bookings(0..1);
+    commands.push(scene.take());
+    commands
+}
+
+#[test]
+fn no_take_outlives_the_booking_ahead_of_it() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let commands = booking_and_take(&mut scene);
+    scene.stall(1, 2500);
+    scene.script.send_raw(scene.worker, &commands);
+    let replies = scene.script.hear(scene.worker, 5);
+    assert!(replies[3].starts_with("UNKNOWN") && replies[4].starts_with("TRYAGAIN"), "{replies:?}");
+    assert_eq!(scene.ask(format!("LLEN {}", scene.ready)), "1");
+}
+
+#[test]
+fn a_booking_that_meets_a_rival_comes_again_ahead_of_its_take() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let commands = booking_and_take(&mut scene);
+    let (hash, other) = (scene.hash(1), scene.script.tag(0));
+    let rival =
+        ["MULTI".into(), format!("HSET {hash} seen 1"), format!("INCR {other}n"), "EXEC".into()];
+    scene.script.send_raw(scene.producer, &rival);
+    scene.script.wait(30);
+    scene.script.send_raw(scene.worker, &commands);
+    let replies = scene.script.hear(scene.worker, 5);
+    assert!(replies[3] == "OK 0" && replies[4].ends_with(" 4 1"), "{replies:?}");
 }
 
 /// The other worker's booking holds the counter, so this one's is refused and must come again.

@@ -21,9 +21,6 @@ enum Phase {
 }
 use Phase::*;
 
-/// A write's key may be held, or have a line, for this long after its reply.
-const RACE: Duration = Duration::from_secs(1);
-
 /// A call, by its place in the history.
 type Numbered<'a> = (usize, &'a JobCall);
 
@@ -95,30 +92,10 @@ impl<'a> Judge<'a> {
         let Some((at, Answer::Error(text))) = &call.answer else { return Ok(()) };
         let is_calm = !self.history.has_faults && self.history.leaves.is_empty();
         let is_excused = text.contains("STALE")
-            || text.starts_with("TRYAGAIN") && self.was_passed_in_a_race(call)
             || (!is_calm || *at > self.flushed_from || *at > self.history.calm_until)
                 && ["TRYAGAIN", "UNKNOWN", "OOM"].iter().any(|it| text.contains(it));
         promise!("errors", is_excused, "{call:?}");
         Ok(())
-    }
-
-    /// Whether it is a booking with a take behind it, and another write had only just used the hash of one of that pipeline's jobs.
-    fn was_passed_in_a_race(&self, call: &JobCall) -> bool {
-        let all = || self.history.bookings.iter();
-        let is_beside = |it: &&JobCall| (it.connection, it.sent) == (call.connection, call.sent);
-        let has_rival = |booking: &JobCall| {
-            let JobAsk::Book(job) = booking.ask else { return false };
-            let is_recent = |it: &JobCall| {
-                // Every booking follows an enqueue, which is a rival only while it is under way.
-                let after = if it.ask == JobAsk::Enqueue(job) { Duration::ZERO } else { RACE };
-                it.sent < answered(call) && call.sent.saturating_sub(after) < answered(it)
-            };
-            let writes = [JobAsk::Enqueue(job), JobAsk::Book(job), JobAsk::Poke(job)];
-            all().any(|it| writes.contains(&it.ask) && !is_beside(&it) && is_recent(it))
-        };
-        matches!(call.ask, JobAsk::Book(_))
-            && all().filter(is_beside).any(|it| it.ask == JobAsk::Take)
-            && all().filter(is_beside).any(has_rival)
     }
 
     fn sight(&mut self, job: Job, call: Numbered<'a>, phases: RangeInclusive<Phase>) {
