@@ -49,7 +49,7 @@ replays as before up to the hole, and is clean. The second flag and its rule are
 
 Our first guess was wrong for the seed, since simulated sockets are boundless, but it is a hole on real ones. What a full socket cannot take waits in the
 client, and the socket looks empty for a moment when it is read again. So a node now reads on while an error waits, up to the 32 MiB that a connection may have queued, and the 250 ms count from when it
-was last behind with the socket. An error may pass its deadline by 50 ms for that. To prolong the refusals instead would cut the client's next pipeline in two. This part is tested by a script, and not on real sockets.
+was last behind with the socket. An error may pass its deadline by 50 ms for that. On real sockets that [proved too little](bugs/stalled-pipeline-got-holes.md), so the fence now also stands while the rest arrives.
 
 ## Load
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use resp::{Args, Limits, Parser, ProtocolError};
 
+use super::backlog::Backlog;
 use super::lateness::Arrivals;
 
 /// Backpressure: while parsing is stalled, the socket is left unread once this much is waiting.
@@ -30,6 +31,7 @@ pub struct Input {
     peak_bytes: usize,
     parser: Parser,
     arrivals: Arrivals,
+    backlog: Backlog,
     /// A command that was parsed but cannot run yet, with the earliest time of its arrival.
     deferred: Option<(Args, Duration)>,
     /// Parsing has stopped for another reason than a lack of input.
@@ -56,6 +58,7 @@ impl Input {
             peak_bytes: 0,
             parser: Parser::default(),
             arrivals: Arrivals::default(),
+            backlog: Backlog::default(),
             deferred: None,
             is_stalled: false,
             backlog_max: BACKLOG_BYTES,
@@ -83,6 +86,17 @@ impl Input {
     /// All the bytes that have reached the machine, unless some are still in the socket.
     pub fn arrived(&self) -> Option<u64> {
         (!self.is_socket_filled).then_some(self.received)
+    }
+
+    /// Whether more may be on its way that the node has [kept waiting](Backlog).
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.is_arriving()
+    }
+
+    /// Call this before each [`Input::receive`]. Returns whether a backlog has ended with the input so far.
+    #[inline]
+    pub fn end_backlog(&mut self, now: Duration) -> bool {
+        self.backlog.end_before(self.arrivals.of_next(now))
     }
 
     /// Where in the input the next command begins.
@@ -138,7 +152,9 @@ impl Input {
         self.peak_bytes = self.peak_bytes.max(self.buffer.len());
         self.is_socket_paused |= !self.wants_more();
         self.last_heard = now;
-        self.arrivals.receive(now, bytes.len())
+        let since = self.arrivals.receive(now, bytes.len());
+        self.backlog.note_read(now, since, bytes.len());
+        since
     }
 
     /// The next whole command, and the earliest time at which it may have reached this machine.

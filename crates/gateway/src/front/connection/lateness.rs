@@ -62,6 +62,11 @@ impl Arrivals {
         self.backdated.get_or_insert(since);
     }
 
+    /// The earliest time at which bytes that are read `now` may have arrived.
+    pub fn of_next(&self, now: Duration) -> Duration {
+        self.backdated.unwrap_or(now)
+    }
+
     /// Returns the earliest time at which these bytes may have arrived.
     pub fn receive(&mut self, now: Duration, bytes: usize) -> Duration {
         let since = self.backdated.take().unwrap_or(now);
