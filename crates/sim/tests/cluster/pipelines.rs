@@ -470,3 +470,17 @@ fn a_node_whose_last_client_has_just_popped_and_gone_takes_no_other_as_it_exits(
     assert_eq!(script.take_raw(late), []);
     script.end();
 }
+
+/// The node stops reading at each `WATCH`, and the client's end is in the socket long before its last commands are read.
+#[test]
+fn a_half_closed_pipeline_runs_to_its_last_byte_under_a_hold() {
+    let mut script = Script::new(Plan::new(1, 3));
+    let client = script.connect_raw(0);
+    assert_eq!(script.call(client, "WB.HOLD 60000"), "OK");
+    let mut part = vec![format!("RPUSH q {}", "x".repeat(1000)); 100];
+    part.push("WATCH other".into());
+    script.send_raw(client, &vec![part; 20].concat());
+    script.stop_sending(client);
+    script.wait(10_000);
+    assert_eq!(script.call_at(0, "LLEN q"), "2000");
+}
