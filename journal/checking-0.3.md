@@ -55,7 +55,7 @@ Three new scripts aimed at the last fixes. Each ran with no fault, and with move
 | Bookings whose hash up to 30 rivals write across shards | 7 | 2,960 jobs, none booked twice or left over. Without a fault, the slowest booking took 1.3 s |
 | Streams of reads cut at any byte, on four gateways | 3 | 238,000 values, none stale or out of order |
 
-**Open: a retry gets `OOM` if one of its shards is full and another is out of reach.** `may_be_left_to_shard` needs all of them open, and `reason_to_refuse` looks for an outage in only one, and not under a hold. So the node refuses the retry as it would a new write.
+**[Since fixed](bugs/retry-got-oom-beside-a-shard-that-was-out.md): a retry gets `OOM` if one of its shards is full and another is out of reach.** `may_be_left_to_shard` needs all of them open, and `reason_to_refuse` looks for an outage in only one, and not under a hold. So the node refuses the retry as it would a new write.
 To show it, apply `WB.ONCE x MSETNX {a}k 1 {b}k 1`, fill the shard of `{a}`, pause three replicas of the other, and retry. That gave `OOM` in 3 of 3 runs, also on 0.2.1, and not without the fill. The first reply comes once the shard is back.
 Twenty of the 22 came in runs with faults. The seven of those whose node was noted came from one that was cut off or had just started. The other two came in runs with no fault, in which the fill stalled writes on a busy machine, and were not traced.
 

@@ -66,11 +66,17 @@ impl Plan {
         self.memory().is_some() && self.owners(shards).all(|it| judges(shards.get(it)))
     }
 
+    /// Whether shards remember the write, and none of its own is known to be unable to judge it. The node must then not
+    /// answer `OOM` by itself, however long some of them stay out of reach.
+    pub(super) fn may_be_repeat(&self, shards: &Shards) -> bool {
+        let may_judge = |it| shards.get(it).writer_status().is_none_or(|it| it.admits_repeats);
+        self.memory().is_some() && self.owners(shards).all(may_judge)
+    }
+
     /// Whether a request across shards will begin again as a repeat, since one of them is full.
     pub(super) fn may_pass_full_holder(&self, shards: &Shards) -> bool {
         let mut filled = self.crossing.iter().flat_map(|it| it.filled_shards(shards.map()));
-        self.may_be_left_to_shard(shards)
-            && filled.any(|it| shards.get(it).is_full_for(self.database()))
+        self.may_be_repeat(shards) && filled.any(|it| shards.get(it).is_full_for(self.database()))
     }
 
     /// Whether its database is at its own cap in one of its shards.

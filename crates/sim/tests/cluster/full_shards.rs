@@ -51,6 +51,32 @@ fn assert_only_a_retry_passes(plan: Plan, full: &[usize], value_bytes: usize) {
     assert_eq!(ask(&mut script, format!("EXISTS {a}new {b}new")), "0");
 }
 
+/// Only shards can tell whether it is a retry, and they cannot all be asked.
+#[test]
+fn a_retry_across_a_full_shard_and_one_that_is_out_gets_no_oom() {
+    let cases = [(0, 0, "TRYAGAIN"), (1, 0, "TRYAGAIN"), (0, 20_000, "1"), (1, 20_000, "1")];
+    for (full, hold, expected) in cases {
+        let mut script = Script::new(Plan { max_memory: 1 << 20, ..Plan::new(3, 4) });
+        let (tags, client) = ([0, 1].map(|it| script.tag(it)), script.connect_raw(8));
+        let once = format!("WB.ONCE id MSETNX {}k 1 {}k 2", tags[0], tags[1]);
+        assert_eq!(script.call(client, &format!("WB.HOLD {hold}")), "OK");
+        assert_eq!(script.call(client, &once), "1");
+        script.call(client, &format!("SETRANGE {}large 3000000 x", tags[full]));
+        script.wait(1000);
+        let hosts = script.file().hosts(1 - full).to_vec();
+        for &node in &hosts[1..] {
+            script.pause(node, 0, super::script::millis(6000));
+        }
+        script.call_at(8, &format!("INCR {}n", tags[1 - full]));
+        script.wait(1500);
+        let reply = script.call(client, &once);
+        assert!(
+            reply.starts_with(expected),
+            "shard {full} is full, with a hold of {hold}: {reply}"
+        );
+    }
+}
+
 /// A large request is uploaded to its deciding shard before it takes holds.
 #[test]
 fn a_retry_across_shards_gets_its_first_reply_above_a_hard_limit() {
