@@ -412,9 +412,7 @@ impl Pipeline {
             Progress::Waiting => {}
             Progress::Misplaced => self.hold_again_from(number, shards),
             Progress::TooLarge => {
-                self.abandon(number, shards);
-                self.queue.update(number, |command| command.reply(Reply::error(TOO_LARGE)));
-                self.note_refusal(now, number, TOO_LARGE.as_bytes());
+                self.refuse_unless_repeat(now, number, Reply::error(TOO_LARGE), shards)
             }
             Progress::Ready(op, floor) => {
                 self.crossings.floor = self.crossings.floor.max(floor);

@@ -5,13 +5,13 @@
 
 use cluster::SlotMap;
 use keyspace::Group;
-use resp::Args;
+use resp::{Args, Reply};
 use wire::{Grant, Op};
 
 use super::Pipeline;
 use super::command::Stage;
 use super::crossing::Crossing;
-use super::plan::{Plan, Setup, Work};
+use super::plan::{CROSS_SLOT, Plan, Refusal, Setup, Work};
 use crate::shards::View;
 
 impl Pipeline {
@@ -83,6 +83,9 @@ impl Plan {
         let (screen, widened) = (Op::screen_of(&piece.op), op.encode(protocol));
         piece.op = screen.map(|it| Op::with_screen(&widened, &it)).unwrap_or(widened);
         self.crossing.iter_mut().for_each(|it| it.request = piece.op.clone());
+        if self.is_once() && self.crossing.is_none() && self.has_keys_in_several_slots() {
+            self.refusal = Some(Refusal::of(Reply::error(CROSS_SLOT)));
+        }
     }
 }
 

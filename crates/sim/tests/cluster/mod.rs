@@ -52,6 +52,7 @@ mod log_only;
 mod long_requests;
 mod lost_jobs;
 mod moves;
+mod narrowing;
 pub mod old_disks;
 mod overload;
 pub mod overtaken_fetch;
