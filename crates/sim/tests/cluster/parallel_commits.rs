@@ -354,6 +354,25 @@ fn a_stale_token_fails_only_its_own_booking() {
 }
 
 #[test]
+fn a_stale_booking_stops_no_later_write_of_a_strict_worker() {
+    // The hashes of these jobs are in the queue's shard, and in another.
+    for first in [3, 1] {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        let commands = scene.spread(Enqueue::Pipeline, first..first + 3);
+        scene.timed(scene.producer, &commands);
+        assert_eq!(scene.script.call(scene.worker, "WB.WRITES STRICT"), "OK");
+        let mut commands = scene.bookings(0..2);
+        assert_eq!(scene.ask(commands[1].clone()), "OK");
+        commands.push(scene.take());
+        scene.script.send_raw(scene.worker, &commands);
+        let replies = scene.script.hear(scene.worker, commands.len());
+        assert!(replies[3].contains("STALE") && replies[7] == "OK 0", "{replies:?}");
+        let booking = scene.bookings_in(&replies[8]);
+        assert_eq!(scene.timed(scene.worker, &booking).1, "OK 0");
+    }
+}
+
+#[test]
 fn a_stale_token_fails_no_other_booking_ahead_of_a_take_though_the_gateway_is_late() {
     for micros in (0..800).step_by(50) {
         let mut scene = Scene::new(Enqueue::Pipeline);
