@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_share_is_a_percentage() {
-        let share = user("work_share = '2.5 %'").unwrap().users[0].work_share.unwrap();
+        let share = user("work_share = '2.5 %'\nhold = '1m'").unwrap().users[0].work_share.unwrap();
         assert_eq!((share.millionths(), share.to_string()), (25_000, "2.5%".into()));
         for value in ["0.1", "'10'", "'0%'", "'101%'", "'NaN%'", "'-5%'"] {
             let error = user(&format!("work_share = {value}")).unwrap_err();
@@ -120,8 +120,25 @@ mod tests {
     }
 
     #[test]
+    fn a_user_that_can_pop_has_a_share_only_with_a_hold() {
+        let with = |clients: &str, role: &str, hold: &str| {
+            let user =
+                format!("name = 'u'\nrole = '{role}'\npassword_hash = '$argon2id$x'\n{hold}");
+            parse(&format!("{clients}\n[[user]]\n{user}\nwork_share = '5%'")).map(drop)
+        };
+        for (clients, hold) in
+            [("", ""), ("", "hold = '5s'"), ("clients.hold = '10m'", "hold = '0s'")]
+        {
+            assert!(with(clients, "read-write", hold).unwrap_err().contains("needs a `hold`"));
+        }
+        assert_eq!(with("clients.hold = '10m'", "admin", ""), Ok(()));
+        assert_eq!(with("", "read-only", ""), Ok(()));
+    }
+
+    #[test]
     fn a_changed_share_shows_in_the_digest_and_closes_no_connection() {
-        let [free, capped] = ["", "work_share = '5%'"].map(|line| user(line).unwrap());
+        let [free, capped] =
+            ["", "work_share = '5%'"].map(|line| user(&format!("hold = '1m'\n{line}")).unwrap());
         assert_ne!(free.users_digest(), capped.users_digest());
         assert!(capped.users[0].continues(&free.users[0]));
     }

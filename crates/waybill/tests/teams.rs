@@ -138,9 +138,10 @@ fn commandstats_count_work_and_not_commits_on_every_route_and_gateway() {
 
 #[test]
 fn a_reload_caps_a_team_on_its_open_connections() {
-    let cluster = start("limits.max_memory = '64 MiB'");
+    let cluster = start("limits.max_memory = '64 MiB'\nclients.hold = '1m'");
     let [dispatch, reports] =
         &mut ["dispatch", "reports"].map(|user| connect(&cluster, NODE, user));
+    assert_eq!(call(reports, "WB.HOLD 0"), Reply::OK);
     call(reports, "SELECT 3");
     call(reports, "RPUSH jobs a");
     assert!(!call(reports, "SETRANGE large 2000000 x").is_error());

@@ -113,8 +113,11 @@ impl Teams {
 
     /// The lines of the cluster file.
     fn settings(&self, hash: &str) -> Vec<String> {
-        let share =
-            if self.uncapped { String::new() } else { format!(", work_share = '{}'", self.share) };
+        let share = if self.uncapped {
+            String::new()
+        } else {
+            format!(", hold = '1m', work_share = '{}'", self.share)
+        };
         let users = format!(
             "user = [{{ name = 'dispatch', role = 'admin', password_hash = '{hash}' }}, \
              {{ name = '{FLOODER}', role = 'read-write', password_hash = '{hash}', scripts = true, \
@@ -140,6 +143,7 @@ impl Teams {
         let mut client = Client::connect_as(addr, login)?;
         client.set_timeout(Duration::from_secs(60))?;
         client.call_ok(&["SELECT", DATABASE])?;
+        client.call_ok(&["WB.HOLD", "0"])?;
         let script = format!("for i = 1, {} do end return redis.call('INCR', KEYS[1])", self.steps);
         let (mut random, mut replies) = (rand::make_rng::<SmallRng>(), Replies::new());
         let value =

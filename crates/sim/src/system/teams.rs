@@ -65,6 +65,12 @@ impl World {
             .filter(move |it| it.user == user)
     }
 
+    /// What the node tells `waybill lost`.
+    pub fn has_waiting_writes(&self, node: usize) -> bool {
+        let process = self.nodes[node].process.as_ref();
+        process.is_some_and(|it| it.gateway_side.gateway().has_waiting_writes())
+    }
+
     /// The most memory that any replica has in this database.
     pub fn database_bytes(&self, database: Database) -> usize {
         let all = self.replicas().flat_map(|(_, replica)| replica.databases());

@@ -8,7 +8,7 @@ use resp::Reply;
 use waybill_sim::seeds::sweep;
 use waybill_sim::system::history::ConnectionId;
 use waybill_sim::system::teams::user;
-use waybill_sim::system::{Feature, Features, Plan, adversary};
+use waybill_sim::system::{Crash, Feature, Features, Plan, adversary};
 
 use super::script::{Script, millis, write};
 
@@ -284,6 +284,77 @@ fn a_user_in_debt_can_pop_and_delete_and_a_reload_ends_its_wait() {
     script.set_caps(vec![user("dispatch", None), user("reports", Some(50.0))], DatabaseCaps::new());
     script.wait(500);
     assert_eq!((script.unanswered(held), collect(&mut script, held)), (0, vec!["ok".into()]));
+    end(script);
+}
+
+/// A script that takes a job as a scheduler does.
+const TAKE: &str = "EVAL return\tredis.call('LPOP',KEYS[1]) 1 due";
+
+/// `reports` takes a job at node 0 and uses up its share. Its push, on another connection, has then waited for 10 s.
+fn slowed_scheduler(take: &str) -> (Script, ConnectionId) {
+    let mut script = Script::new(plan(Plan::new(1, 4), Some(0.05), DatabaseCaps::new()));
+    let [taker, pusher] = [(); 2].map(|()| join(&mut script, 0));
+    assert_eq!(ask(&mut script, pusher, "WB.HOLD 600000"), "ok");
+    for command in ["RPUSH due job", take, COSTLY] {
+        assert_eq!(ask(&mut script, taker, command), "ok");
+    }
+    script.send_raw(pusher, &["GET report".into(), "RPUSH ready job".into()]);
+    script.wait(10_000);
+    assert_eq!(script.unanswered(pusher), 2);
+    (script, pusher)
+}
+
+fn ask_of_team(script: &mut Script, command: &str) -> Reply {
+    let operator = script.connect_as(1, "dispatch");
+    script.send_raw(operator, &["SELECT 3".into(), command.into()]);
+    assert!(script.run_until(millis(10_000), |it| it.unanswered(operator) == 0).unwrap());
+    script.take_raw(operator).remove(1).1
+}
+
+#[test]
+fn a_job_whose_push_is_slowed_is_listed_if_its_node_dies() {
+    let (mut script, _) = slowed_scheduler(TAKE);
+    script.crash(0, Crash::Kill);
+    script.wait(5000);
+    script.start(0);
+    assert!(script.run_until(millis(90_000), |it| it.unclaimed(1) == 1).unwrap());
+    end(script);
+}
+
+#[test]
+fn a_stopping_node_runs_a_push_that_is_slowed() {
+    for take in [TAKE, "LPOP due"] {
+        let (mut script, _) = slowed_scheduler(take);
+        script.leave(0);
+        assert!(script.run_until(millis(10_000), |it| !it.is_up(0)).unwrap());
+        assert_eq!(ask_of_team(&mut script, "LLEN ready"), Reply::Integer(1), "{take}");
+        assert_eq!(script.unclaimed(1), 0);
+        end(script);
+    }
+}
+
+#[test]
+fn a_node_says_that_a_slowed_write_waits() {
+    let (mut script, pusher) = slowed_scheduler(TAKE);
+    assert!(script.has_waiting_writes(0));
+    assert_eq!(collect(&mut script, pusher), ["ok"; 2]);
+    assert!(!script.has_waiting_writes(0));
+    end(script);
+}
+
+#[test]
+fn a_slowed_team_keeps_no_receipt_of_another_open() {
+    let (mut script, pusher) = slowed_scheduler("LPOP due");
+    let other = script.connect_as(0, "dispatch");
+    for command in ["RPUSH due job", TAKE] {
+        assert_eq!(ask(&mut script, other, command), "ok");
+    }
+    script.wait(6000);
+    assert_eq!(script.unanswered(pusher), 2);
+    script.crash(0, Crash::Kill);
+    script.wait(5000);
+    script.start(0);
+    assert!(!script.run_until(millis(90_000), |it| it.unclaimed(1) > 0).unwrap());
     end(script);
 }
 

@@ -3,6 +3,7 @@
 //! Its next command is left in the input, so nothing has been ordered or held for it, and the client feels backpressure.
 //! One that cannot be sent in its time is refused like any other. What a full shard lets pass, such as a pop or a delete,
 //! passes here too unless it is costly, so that a team can always drain its queues and free its memory.
+//! A stopping node slows nobody, since its clients have little time left to write the jobs that they hold.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use wire::billing::{CREDIT, Payer, work_of_op};
 use wire::fingerprint;
 
 use super::Client;
+use crate::follow_ups::FollowUps;
 use crate::front::connection::Profile;
 use crate::node::Node;
 use crate::node::shares::{Kind, Shares};
@@ -41,6 +43,7 @@ enum Next {
     /// It needs no shard.
     Free,
     Waits {
+        arrived: Duration,
         since: Duration,
         until: Duration,
     },
@@ -195,14 +198,15 @@ impl Client {
     }
 
     fn review_share(&mut self, args: &[Bytes], arrival: Arrival, node: &mut Node) -> bool {
-        let (Node { server, shards, .. }, now) = (node, arrival.now);
+        let (Node { server, shards, follow_ups, .. }, now) = (node, arrival.now);
         let sharing = self.billing.sharing.as_mut().expect("its user has a share");
         let Some(quote) = Quote::of(args, &self.profile, shards) else {
             sharing.next = Next::Free;
             return false;
         };
         let price = server.shares.price(sharing.payer, quote.kind).unwrap_or(0);
-        let passes = quote.may_pass && (quote.pops || price <= PASSING_WORK);
+        let passes =
+            quote.may_pass && (quote.pops || price <= PASSING_WORK) || follow_ups.is_stopping();
         let opening = |&shard| server.shares.opens_at(now, sharing.payer, shard);
         let opens_at = quote.shards(shards).iter().filter_map(opening).max().filter(|_| !passes);
         let Some(opens_at) = opens_at else {
@@ -225,7 +229,7 @@ impl Client {
         let opens_at = opens_at.min(now + CREDIT);
         let waited = opens_at.saturating_sub(since).div_duration_f64(ANSWER_WITHIN).min(1.0);
         let until = last_moment.min(opens_at + WAKE_SPREAD.mul_f64(1.0 - waited));
-        sharing.next = Next::Waits { since, until };
+        sharing.next = Next::Waits { arrived: arrival.waiting_since, since, until };
         true
     }
 
@@ -249,6 +253,17 @@ impl Client {
     #[inline]
     pub fn is_slowed(&self) -> bool {
         self.billing.sharing.as_ref().is_some_and(|it| it.waits_until().is_some())
+    }
+
+    /// A slowed command may be the push of a job that its user holds, or have that behind it.
+    pub(super) fn report_slowing(&self, follow_ups: &mut FollowUps) {
+        let sharing = self.billing.sharing.as_deref();
+        let slowed = sharing.and_then(|it| match it.next {
+            Next::Waits { arrived, .. } => Some((it.payer, arrived)),
+            _ => None,
+        });
+        follow_ups.note_slowed(self.profile.id, slowed);
+        sharing.into_iter().for_each(|it| follow_ups.note_payer(self.profile.id, it.payer));
     }
 
     /// When it must be served again for that. Without a time, something else keeps its command waiting too.

@@ -121,6 +121,11 @@ impl Input {
         self.deferred.is_some()
     }
 
+    /// The earliest time at which the deferred command may have arrived.
+    pub fn deferred_since(&self) -> Option<Duration> {
+        self.deferred.as_ref().map(|&(_, arrived)| arrived)
+    }
+
     pub fn wants_more(&self) -> bool {
         !self.is_stalled || self.buffer.len() < self.backlog_max
     }
@@ -133,11 +138,12 @@ impl Input {
         self.last_heard
     }
 
-    /// The memory held for a command that the client has not finished sending. Input that only waits
-    /// for its turn is not counted, since no more is read behind it.
+    /// The memory held for a command that the client has not finished sending, or for a large one that is deferred.
+    /// Other input that only waits for its turn is not counted, since no more is read behind it.
     pub fn unfinished_bytes(&self) -> usize {
-        let is_arriving = !self.is_stalled || self.buffer.len() > BACKLOG_BYTES * 2;
-        if is_arriving { self.buffer.len() + self.parser.index_bytes() } else { 0 }
+        let bytes = (self.received - self.taken_up()) as usize;
+        let counts = !self.is_stalled || bytes > BACKLOG_BYTES * 2;
+        if counts { bytes + self.parser.index_bytes() } else { 0 }
     }
 
     /// The next bytes may have waited in the socket since then.
@@ -249,6 +255,20 @@ impl Input {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_command_counts_while_it_is_deferred() {
+        let value = "x".repeat(1 << 20);
+        let request = format!("*2\r\n$4\r\nECHO\r\n${}\r\n{value}\r\n", value.len());
+        let mut input = Input::new(Duration::ZERO);
+        input.receive(Duration::ZERO, request.as_bytes());
+        let (args, arrived) = input.next(Limits::default()).unwrap();
+        input.defer(args.unwrap(), arrived);
+        input.hold_back();
+        assert!(input.unfinished_bytes() >= request.len());
+        input.next(Limits::default()).unwrap().0.unwrap();
+        assert!(input.unfinished_bytes() < 1000);
+    }
 
     #[test]
     fn input_behind_a_large_command_does_not_keep_its_buffer() {
