@@ -82,6 +82,24 @@ fn a_part_that_would_differ_at_its_decision_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn a_part_keeps_no_more_than_a_request_by_holds_gives_back() {
+    let for_keys = |count, line: fn(usize) -> String| {
+        let commands = (0..count).map(|it| words(&line(it))).collect();
+        part(1, "h", Op::Transaction { watches: Vec::new(), commands })
+    };
+    let grow = |it| format!("setrange {{h}}{it} 2000000 x");
+    for (count, is_taken) in [(4, true), (5, false), (100, false)] {
+        let rig = &mut Rig::new();
+        assert_eq!(rig.run_op(for_keys(count, grow)) != Reply::Nil, is_taken, "{count} new keys");
+        assert_eq!(rig.state.stats().holds.bytes > 0, is_taken);
+        assert_eq!(rig.read("dbsize"), Reply::Integer(0));
+    }
+    let rig = &mut Rig::new();
+    (0..5).for_each(|it| _ = rig.run(&grow(it)));
+    assert_eq!(rig.run_op(for_keys(5, |it| format!("append {{h}}{it} x"))), Reply::Nil);
+}
+
+#[test]
 fn a_part_may_delete_a_key_that_has_a_long_life_or_take_that_away() {
     for (line, left) in [("del h", -2), ("persist h", -1)] {
         let rig = &mut Rig::new();
