@@ -177,6 +177,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [checking-0.3.md](checking-0.3.md): an independent check of the whole job under faults, before release 0.3
 - [quick-tests.md](quick-tests.md): one build and one runner for all tests
 - [steady-tests.md](steady-tests.md): how often the tests of real processes fail by chance
+- [quiet-full-runs.md](quiet-full-runs.md): why full runs of the tests kept failing, and the two stages of a run
 - [cost-of-the-redesigns.md](cost-of-the-redesigns.md): what the redesigns cost together
 - [repayments-under-jitter.md](repayments-under-jitter.md): why late messages stalled a shard with short TTLs
 - [judging-answer-times.md](judging-answer-times.md): judging how long an answer takes

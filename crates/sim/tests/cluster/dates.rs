@@ -235,3 +235,16 @@ fn long_lags_move_no_date() {
         assert_eq!(scene.ask(0, "PEXPIRETIME key"), date, "with {restarted} restarting");
     }
 }
+
+/// An expiry is kept as an age, so its date follows the calendar. In Redis the date stays, and the TTL changes.
+#[test]
+#[should_panic(expected = "the date has moved")]
+fn known_bug_a_correction_of_all_wall_clocks_moves_a_given_date() {
+    const DATE: &str = "4000010000005";
+    let mut scene = Scene::new(Plan::new(1, 4));
+    scene.ask(0, &format!("SET key 1 PXAT {DATE}"));
+    assert_eq!(scene.ask(0, "PEXPIRETIME key"), DATE);
+    scene.0.step_all_walls(200);
+    scene.wait(20_000);
+    assert_eq!(scene.ask(0, "PEXPIRETIME key"), DATE, "the date has moved");
+}
