@@ -49,6 +49,9 @@ pub trait Host {
     /// Runs a command, which has at least a name. The host charges for that itself.
     fn call(&mut self, args: &[Bytes]) -> Reply;
 
+    /// Hears of a call that gets `error` because one of its arguments is neither a string nor a number.
+    fn note_bad_call(&mut self, _name: &[u8], _error: &Reply) {}
+
     /// Whether the script's user may run a command. Absent if there is no such command.
     fn permits(&self, args: &[Bytes]) -> Option<bool>;
 

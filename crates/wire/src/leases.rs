@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use cluster::{Database, ShardId};
+use level::Level;
 use prost::Message;
 use resp::Protocol;
 
 use crate::{Errand, Op, Time, fingerprint, fingerprint_in};
 
-/// The jobs in the reply of one `WB.TAKE`. Their tokens are consecutive.
+/// The jobs in the reply of one `WB.TAKE`. They have the first so many of [`Level::tokens_from`].
 #[derive(Clone, PartialEq, Message)]
 pub struct Leases {
     /// The reply's position in its [`crate::Outcomes`].
@@ -29,7 +30,7 @@ impl Leases {
     /// The errands that make the jobs due. One that comes twice or late finds its token stale, and changes nothing.
     pub fn hand_back(&self, shard: ShardId) -> impl Iterator<Item = Errand> {
         let (database, key) = Database::of_qualified(&self.key);
-        (self.first_token..=u64::MAX).take(self.count as usize).map(move |token| {
+        Level::FOURTH.tokens_from(self.first_token).take(self.count as usize).map(move |token| {
             let args =
                 ["wb.defer".into(), self.key.slice_ref(key), token.to_string().into(), "0".into()];
             Errand {

@@ -41,7 +41,15 @@ const WRONG_ARGUMENTS: &str = "ERR wrong number or type of arguments";
 fn run_command(lua: &Lua) -> Result<bool, Error> {
     let reply = match command(lua)? {
         Ok(args) => lua.with_host(|host| host.call(&args))?,
-        Err(complaint) => Reply::error(complaint),
+        Err(complaint) => {
+            let error = Reply::Error(complaint.into());
+            if lua.level().reaches(level::Level::FOURTH)
+                && let Value::String(name) = lua.get(1)
+            {
+                lua.with_host(|host| host.note_bad_call(name, &error))?;
+            }
+            error
+        }
     };
     lua.truncate(0);
     convert::push_reply(lua, &reply)?;

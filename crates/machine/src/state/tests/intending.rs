@@ -198,13 +198,14 @@ fn many_jobs_are_finished_together_unless_one_is_gone_doubled_or_in_doubt() {
     rig.run(&format!("rpush {{q}}ready{}", " x:100".repeat(300)));
     let take = words("wb.take {q}ready {q}taken 9000 count 300");
     let first = keyspace::leases_in(&take, &rig.run_op(Op::Command(take.clone()))).unwrap().1;
-    let done = |job: u64| format!("wb.done {{q}}taken {}", first + job);
+    let tokens = Vec::from_iter(Level::OF_THIS_BUILD.tokens_from(first).take(300));
+    let done = |job: u64| format!("wb.done {{q}}taken {}", tokens[job as usize]);
     let book = |rig: &mut Rig, number, jobs: &[u64]| {
         let lines = Vec::from_iter(jobs.iter().map(|&it| done(it)));
         outcome(rig, part(number, QUEUE, multi(lines.iter().map(|it| &it[..]))))
     };
     rig.run(&done(5));
-    rig.run(&format!("xdel {{q}}taken {}-0", first + 295));
+    rig.run(&format!("xdel {{q}}taken {}-0", tokens[295]));
     let many = Vec::from_iter((10..290).rev().filter(|it| *it != 100));
     assert_eq!(book(rig, 1, &many), Outcome::Replied);
     for jobs in [[4, 5, 6], [294, 295, 296], [1, 2, 1], [8, 9, 10], [289, 290, 291], [0, 150, 299]]

@@ -71,6 +71,71 @@ fn a_token_that_does_not_finish_its_job_undoes_the_booking() {
     assert_eq!(rig.read("MGET before after"), Reply::Array(vec![Reply::bulk("1"); 2]));
 }
 
+/// Tokens have 16 digits from the year 2001 on.
+fn with_long_tokens() -> Rig {
+    Rig { time: Time::ZERO + 1_800_000_000 * SECOND, ..Rig::new() }
+}
+
+#[test]
+fn no_token_that_lua_has_rounded_is_valid() {
+    let mut rig = with_long_tokens();
+    rig.run(&format!("RPUSH q{}", numbered("job", 250)));
+    let mut tokens =
+        Vec::from_iter(jobs(&rig.run("WB.TAKE q t 1000 COUNT 250")).iter().map(|it| it.0));
+    for _ in 0..250 {
+        let Reply::Integer(token) = rig.run("WB.LATER t 5 job WITHTOKEN") else { panic!() };
+        tokens.push(token);
+    }
+    assert!(tokens.len() == 500 && tokens.is_sorted_by(|a, b| a < b));
+    for token in &tokens {
+        for form in ["tostring(it)", "it .. ''", "cjson.decode(cjson.encode(it))"] {
+            let source = format!("local it = {token} return redis.call('WB.DONE', 't', {form})");
+            let reply = rig.run_op(super::scripts::eval(&source));
+            assert!(
+                matches!(&reply, Reply::Error(it) if it.contains("Lua")),
+                "{source}: {reply:?}"
+            );
+        }
+    }
+    for token in tokens {
+        let source = format!("return redis.call('WB.DONE', 't', {token})");
+        assert_eq!(rig.run_op(super::scripts::eval(&source)), Reply::OK);
+    }
+}
+
+#[test]
+fn no_token_is_too_high_for_a_number_of_lua_or_javascript() {
+    let mut rig = Rig::new();
+    rig.run(&format!("XADD t {}-0 f v", (1u64 << 53) - 2));
+    assert_eq!(rig.run("WB.LATER t 5 job WITHTOKEN"), Reply::Integer((1 << 53) - 1));
+    assert_error(rig.run("WB.LATER t 5 job"), "ERR the stream's last ID");
+}
+
+#[test]
+fn a_round_token_of_an_earlier_level_stays_valid() {
+    let mut rig = with_long_tokens();
+    let token = 1_700_000_000_000_100u64;
+    rig.run(&format!("XADD t {token}-0 item job"));
+    rig.run("XGROUP CREATE t wb.leases 0");
+    rig.run("XREADGROUP GROUP wb.leases taken STREAMS t >");
+    assert_eq!(rig.run(&format!("WB.DONE t {token}")), Reply::OK);
+    assert_error(rig.run(&format!("WB.DONE t {token}")), "STALE ");
+}
+
+#[test]
+fn the_leases_of_a_reply_are_handed_back_by_their_own_tokens() {
+    let mut rig = with_long_tokens();
+    rig.run(&format!("RPUSH q{}", numbered("job", 250)));
+    let take = words("WB.TAKE q t 60000 COUNT 250");
+    let reply = rig.run_op(Op::Command(take.clone()));
+    let (key, first_token, count) = keyspace::leases_in(&take, &reply).unwrap();
+    let leases = wire::Leases { position: 0, key: key.clone(), first_token, count };
+    for errand in leases.hand_back(cluster::ShardId(0)) {
+        assert_eq!(rig.run_op(Op::decode(errand.op).unwrap().0), Reply::OK);
+    }
+    assert_eq!(jobs(&rig.run_op(Op::Command(take))).len(), 250);
+}
+
 #[test]
 fn a_job_can_be_extended_handed_back_or_delayed() {
     let mut rig = Rig::new();

@@ -160,6 +160,60 @@ fn a_command_beyond_its_grant_undoes_its_script() {
     assert_stops_script(&mut rig, ADMIN, call, "wb.drop jobs 1", "ERR");
 }
 
+/// Every `WB.` command that a shard runs, with one to five arguments of every kind that some of them refuse.
+fn calls_of_our_own() -> impl Iterator<Item = (&'static str, String)> {
+    const WORDS: [&str; 6] = ["absent", "string", "high", "1", "-3", "1.5"];
+    let rows = keyspace::commands().iter().map(|it| it.name).filter(|it| it.starts_with("wb."));
+    rows.chain(wire::LedgerCommand::NAMES).flat_map(|name| {
+        let longer = |lines: &Vec<String>| {
+            Some(lines.iter().flat_map(|it| WORDS.map(|word| format!("{it} {word}"))).collect())
+        };
+        let short = std::iter::successors(Some(vec![name.to_owned()]), longer).take(4).flatten();
+        short.flat_map(move |it| [format!("{it} count 0"), it]).map(move |line| (name, line))
+    })
+}
+
+#[test]
+fn every_error_of_our_own_commands_undoes_its_script_or_transaction() {
+    let mut rig = Rig::new();
+    ["rpush jobs job", "set string x", "xadd high 18446744073709551615-0 f v"]
+        .into_iter()
+        .for_each(|line| assert!(!rig.run(line).is_error()));
+    let mut has_failed = BTreeMap::new();
+    for (name, line) in calls_of_our_own() {
+        let fails = rig.run(&line).is_error();
+        *has_failed.entry(name).or_insert(false) |= fails;
+        if fails {
+            assert_undone(&mut rig, after_removal(words(&line)), "EXECABORT", &line);
+            assert_stops_script(&mut rig, ADMIN, "redis.call(unpack(ARGV))", &line, "");
+        }
+        rig.run("del absent 1 -3 1.5");
+    }
+    assert!(has_failed.len() >= 7 && has_failed.values().all(|&it| it), "{has_failed:?}");
+}
+
+#[test]
+fn an_argument_that_lua_cannot_pass_to_our_own_command_undoes_its_script() {
+    let mut rig = with_job();
+    for item in ["nil", "redis.call('get', 'absent')", "{}"] {
+        let step = format!("redis.call('WB.LATER', 'taken', 5, {item})");
+        assert_stops_script(&mut rig, ADMIN, &step, "-", "ERR Lua redis lib command arguments");
+    }
+}
+
+#[test]
+fn a_requeue_that_fails_undoes_its_transaction() {
+    let mut rig = with_job();
+    rig.run("rpush other item");
+    rig.run("lpop other");
+    rig.doubt(1, 1);
+    rig.run("set other text");
+    let Reply::Array(entries) = rig.read("wb.unclaimed other") else { panic!() };
+    let Reply::Integer(id) = super::consuming::item(&entries[0], 0) else { panic!("{entries:?}") };
+    let line = format!("wb.requeue other {id}");
+    assert_undone(&mut rig, after_removal(words(&line)), "EXECABORT", &line);
+}
+
 #[test]
 fn a_script_that_meets_a_full_shard_undoes_its_transaction_and_is_not_remembered() {
     let (mut rig, full) = (with_job(), Grant { is_full: true, ..ADMIN });
