@@ -19,9 +19,16 @@ pub const LIBRARY: Library = &[
     ("tohex", Ours(tohex)),
 ];
 
-/// An argument, rounded and taken modulo 2^32.
+/// An argument, rounded and taken modulo 2^32. Redis gets that as the low word of a sum with 2^52 + 2^51. From 2^51 on
+/// that word is something else, on which the hashes of some scripts depend.
 fn bits(lua: &Lua, at: i32) -> Result<u32, Error> {
-    Ok(lua.number(at)?.round_ties_even() as i64 as u32)
+    const BIAS: f64 = (3u64 << 51) as f64;
+    let number = lua.number(at)?;
+    // A NaN's payload may differ between processors.
+    Ok(match lua.level().reaches(level::Level::FOURTH) && !number.is_nan() {
+        true => (number + BIAS).to_bits() as u32,
+        false => number.round_ties_even() as i64 as u32,
+    })
 }
 
 fn answer(lua: &Lua, bits: u32) -> Result<usize, Error> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
+use level::Level;
 use level::Lifetimes;
 use level::fixed::format::SCRIPT_CACHE_BYTES;
 use level::fixed::size;
@@ -30,6 +31,8 @@ pub struct ScriptCache {
     pinned_bytes: usize,
     removals: u64,
     calls: u64,
+    /// The least time that the next call may see. It is zero below level 4.
+    next_time: Time,
     flushed_at: Time,
 }
 
@@ -46,6 +49,8 @@ pub struct SavedScripts {
     calls: u64,
     #[prost(message, required, tag = "4")]
     flushed_at: Time,
+    #[prost(uint64, tag = "5")]
+    next_nanos: u64,
 }
 
 #[derive(Message)]
@@ -95,6 +100,7 @@ impl ScriptCache {
         *self = ScriptCache {
             removals: self.removals + 1,
             calls: self.calls,
+            next_time: self.next_time,
             flushed_at: time,
             ..Self::default()
         };
@@ -123,6 +129,21 @@ impl ScriptCache {
         self.calls
     }
 
+    /// What `TIME` gives a script that runs at `time`.
+    pub fn time_for_call(&self, time: Time) -> Time {
+        time.max(self.next_time)
+    }
+
+    /// The same for a logged call, after which no script sees that microsecond again. Scripts name things by `TIME`,
+    /// since on Redis no two run in one microsecond. Nor do they here, so this stays within an envelope's work of its stamp.
+    pub fn take_time(&mut self, stamp: Time, level: Level) -> Time {
+        let time = self.time_for_call(stamp);
+        if level.reaches(Level::FOURTH) {
+            self.next_time = time + std::time::Duration::from_micros(1);
+        }
+        time
+    }
+
     pub fn status(&self) -> ScriptsStatus {
         ScriptsStatus { count: self.entries.len() as u64, removals: self.removals }
     }
@@ -137,13 +158,16 @@ impl ScriptCache {
             removals: self.removals,
             calls: self.calls,
             flushed_at: self.flushed_at,
+            next_nanos: self.next_time.nanos(),
         }
     }
 
     pub fn load(saved: SavedScripts) -> Result<ScriptCache, Malformed> {
         const DAMAGED: Malformed = Malformed::Content("a damaged script");
-        let SavedScripts { scripts, removals, calls, flushed_at } = saved;
-        let mut cache = ScriptCache { removals, calls, flushed_at, ..ScriptCache::default() };
+        let SavedScripts { scripts, removals, calls, flushed_at, next_nanos } = saved;
+        let next_time = Time::from_nanos(next_nanos);
+        let mut cache =
+            ScriptCache { removals, calls, next_time, flushed_at, ..ScriptCache::default() };
         for SavedScript { source, last_used } in scripts {
             let script = Arc::new(Script::compiled_before(&source).or(Err(DAMAGED))?);
             if cache.get(script.sha()).is_some()

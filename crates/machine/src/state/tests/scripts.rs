@@ -192,3 +192,43 @@ fn the_scripts_that_a_spent_envelope_runs_are_bounded() {
     let ran = ran(rig.apply(1, vec![hog, bystanders]).split_off(40));
     assert_eq!([ran[0], ran[1999], ran[2000]], [true, false, true]);
 }
+
+#[test]
+fn each_logged_script_sees_a_later_time_than_the_last() {
+    const NOW: &str = "local it = redis.call('TIME') return it[1] * 1000000 + it[2]";
+    let micros = |reply: Reply| if let Reply::Integer(it) = reply { it } else { panic!() };
+    let (mut rig, mut times) = (Rig::new(), Vec::new());
+    // The envelopes are a microsecond apart, so their scripts run ahead of them.
+    for _ in 0..3 {
+        times.extend(rig.send(1, &vec![eval(NOW); 100]).into_iter().map(|it| micros(it.1)));
+        rig.run_op(scripting(&["script", "flush"]));
+        rig.restart();
+    }
+    let read = scripting(&["eval_ro", NOW, "0"]);
+    times.push(micros(rig.state.read(Database::ZERO, &read, rig.time, 0).reply));
+    assert!(times.len() == 301 && times.is_sorted_by(|a, b| a < b), "{times:?}");
+
+    rig.wait(1, SECOND);
+    let caught_up = micros(rig.run_op(eval(NOW)));
+    assert_eq!(caught_up as u64, rig.state.keyspace.calendar().date(rig.time).nanos() / 1000);
+}
+
+/// The results are those of Redis 7.0 and 8.8.
+#[test]
+fn bit_reads_large_numbers_as_redis_does() {
+    let mut rig = Rig::new();
+    for (number, bits) in [
+        ("2^51 - 1", -1),
+        ("2^51 + 6", 3),
+        ("2166136261 * 16777619", 547457956),
+        ("-2^52 - 7", -28),
+        ("2^64 + 2^20", 256),
+        ("2.5", 2),
+        ("-1.5", -2),
+        ("1 / 0", 0),
+        ("0 / 0", 0),
+    ] {
+        let reply = rig.run_op(eval(&format!("return bit.tobit({number})")));
+        assert_eq!(reply, Reply::Integer(bits), "{number}");
+    }
+}
