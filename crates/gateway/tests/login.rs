@@ -295,10 +295,37 @@ fn a_monitor_stays_with_the_admin_who_began_it() {
 }
 
 #[test]
+fn a_monitor_sees_neither_the_cluster_file_nor_a_hidden_command_under_once() {
+    let mut session = Session::of(Role::Admin);
+    session.send("MONITOR");
+    let mut shown = String::new();
+    for line in ["ACL SETUSER a >hunter2", "CONFIG SET requirepass hunter2", "WB.ASK hunter2"] {
+        shown += &session.send(&format!("WB.ONCE id {line}"));
+    }
+    shown += &session.send("WB.ASK hunter2");
+    let search = session.gateway.poll_search().unwrap();
+    session.gateway.handle_found(search.client, resp::Reply::OK);
+    shown += &(session.replies(START) + &session.replies(START));
+    assert!(shown.contains("WB.ONCE") && shown.contains("+OK"), "{shown}");
+    assert!(shown.lines().all(|it| it.starts_with('-') || !it.contains("hunter2")), "{shown}");
+}
+
+#[test]
 fn a_monitor_sees_no_password_under_once() {
     let mut session = Session::of(Role::Admin);
     session.send("MONITOR");
     let shown = session.send("WB.ONCE id AUTH hunter2\r\nWB.ONCE id HELLO 2 AUTH app hunter2")
         + &session.replies(START);
     assert!(shown.lines().all(|it| it.starts_with('-') || !it.contains("hunter2")), "{shown}");
+}
+
+/// redis-py's cluster client routes these by that flag, since they have no key.
+#[test]
+fn command_flags_what_concerns_channels_as_pubsub() {
+    let mut session = Session::of(Role::ReadOnly);
+    let mut is_flagged = |name| session.send(&format!("COMMAND INFO {name}")).contains("+pubsub");
+    for name in ["publish", "spublish", "pubsub", "subscribe", "psubscribe", "sunsubscribe"] {
+        assert!(is_flagged(name), "{name}");
+    }
+    assert!(!is_flagged("get"));
 }

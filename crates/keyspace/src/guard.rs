@@ -2,9 +2,14 @@
 //!
 //! The command table says which arguments are keys, so a new command needs nothing here. One that
 //! looks at keys without naming them is refused, unless its row says what it reveals.
+//!
+//! A command that lists names must pass over the forbidden ones before it matches or counts them. Otherwise its cursor,
+//! its cost and its time would tell whether one of them fits a guess. So from level 4 it [carries](confine) the permissions.
 
 use bytes::Bytes;
 use cluster::{Database, Permissions};
+use level::Level;
+use prost::Message;
 use resp::Reply;
 
 use crate::audience::TopicKind;
@@ -17,6 +22,32 @@ const NO_KEY: Reply =
     error("NOPERM this user has no permissions to access one of the keys used as arguments");
 const NO_CHANNEL: Reply =
     error("NOPERM this user has no permissions to access one of the channels used as arguments");
+
+/// Stands before the permissions at the end of a listing command. A client that sends it can only hide names from itself.
+const WITHIN: Bytes = Bytes::from_static(b"\0wb.within");
+
+/// The arguments to append to a listing command, with which a shard of level 4 shows it only what these permissions allow.
+pub fn confine(permissions: &Permissions) -> [Bytes; 2] {
+    [WITHIN, permissions.encode_to_vec().into()]
+}
+
+/// Parts a command into what its client sent, and any permissions that [`confine`] has added.
+#[inline]
+pub fn split_off_permissions<'a>(
+    command: &Command,
+    args: &'a [Bytes],
+    level: Level,
+) -> (&'a [Bytes], Option<Permissions>) {
+    if matches!(command.reveals, Reveals::Names(_))
+        && level.reaches(Level::FOURTH)
+        && let [_, .., word, encoded] = args
+        && *word == WITHIN
+        && let Ok(permissions) = Permissions::decode(&encoded[..])
+    {
+        return (&args[..args.len() - 2], Some(permissions));
+    }
+    (args, None)
+}
 
 /// A reply that names what its command did not.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,7 +89,10 @@ impl<'a> Guard<'a> {
                     args.get(2..).filter(|_| has_verb(args, &["numsub", "shardnumsub"]))
                 }
             };
-            return self.check_topics(TopicKind::Channel, channels.unwrap_or_default());
+            let channels = channels.unwrap_or_default();
+            self.check_topics(TopicKind::Channel, channels)?;
+            let is_fine = channels.iter().all(|it| !self.tells_of_forbidden_key(it));
+            return is_fine.then_some(()).ok_or(NO_KEY);
         }
         self.check_keys(database, command.keys(args))?;
         let is_harmless = !matches!(command.reveals, Reveals::ByScope);
@@ -112,10 +146,34 @@ impl<'a> Guard<'a> {
 
     /// Whether [`Guard::conceal`] may have anything to do.
     pub fn hides(self, listing: Listing) -> bool {
-        !self.patterns(listing).iter().any(|pattern| pattern == "*")
+        let is_limited = |patterns: &[String]| !patterns.iter().any(|pattern| pattern == "*");
+        let Permissions { keys, channels, .. } = self.permissions;
+        let hides_any_key =
+            || is_limited(keys) || !Database::all().all(|it| self.permissions.has_database(it));
+        match listing {
+            Listing::Keys | Listing::Page => is_limited(keys),
+            Listing::Channels => is_limited(channels) || hides_any_key(),
+        }
     }
 
-    /// Takes out of a reply what the user may not see.
+    /// Whether the user may see this name in such a list.
+    pub(crate) fn shows(self, listing: Listing, name: &[u8]) -> bool {
+        match listing {
+            Listing::Keys | Listing::Page => self.fits(&self.permissions.keys, name),
+            Listing::Channels => {
+                self.fits(&self.permissions.channels, name) && !self.tells_of_forbidden_key(name)
+            }
+        }
+    }
+
+    /// Whether the channel is that of the notifications of a key which the user may not access.
+    fn tells_of_forbidden_key(self, channel: &[u8]) -> bool {
+        self.meter.level().reaches(Level::FOURTH)
+            && channel.starts_with(b"__keyspace@")
+            && crate::notified_key(channel, b"").is_some_and(|(at, key)| !self.may_access(at, key))
+    }
+
+    /// Takes out of a reply what the user may not see. The ledger's list needs that, and any below level 4.
     pub fn conceal(self, listing: Listing, reply: &mut Reply) {
         let Reply::Array(items) = reply else { return };
         if listing == Listing::Page {
@@ -123,18 +181,10 @@ impl<'a> Guard<'a> {
         }
         items.retain(|item| {
             let name = if let Reply::Array(fields) = item { fields.first() } else { Some(item) };
-            matches!(name, Some(Reply::Bulk(name)) if self.fits(self.patterns(listing), name))
+            matches!(name, Some(Reply::Bulk(name)) if self.shows(listing, name))
         });
         if let Err(excess) = self.meter.check() {
             *reply = self.meter.reply_for(excess);
-        }
-    }
-
-    fn patterns(self, listing: Listing) -> &'a [String] {
-        if listing == Listing::Channels {
-            &self.permissions.channels
-        } else {
-            &self.permissions.keys
         }
     }
 

@@ -690,3 +690,34 @@ fn patches_keep_a_large_string_equal_as_it_grows_and_shrinks() {
         send_patch(&giver, &earlier, &mut taker, slot);
     }
 }
+
+#[test]
+fn a_confined_scan_gives_each_own_key_once_and_never_stops_at_a_forbidden_one() {
+    let keys = Some(vec!["*mine*".into()]);
+    let user = cluster::User { keys, ..cluster::User::new("app", cluster::Role::ReadOnly) };
+    let added = keyspace::confine(&user.permissions().unwrap());
+    for tag in ["", "{t}"] {
+        let mut keyspace = whole();
+        let own = BTreeSet::from_iter((0..5).map(|it| Bytes::from(format!("{tag}mine{it}"))));
+        let others = (0..200_000).map(|it| Bytes::from(format!("{tag}other{it}")));
+        let place =
+            |key: &Bytes| u64::from(cluster::slot_of(key)) << 32 | keyspace::position_of(key) >> 32;
+        let forbidden = BTreeSet::from_iter(others.clone().map(|it| place(&it)));
+        for key in others.chain(own.clone()) {
+            execute(&mut keyspace, &["set".into(), key, "1".into()], START);
+        }
+        for count in [1, 1000] {
+            let (mut cursor, mut missing, mut pages) = (0, own.clone(), 0);
+            while pages == 0 || cursor != 0 {
+                let args = [&words(&format!("scan {cursor} count {count}"))[..], &added].concat();
+                let reply = execute(&mut keyspace, &args, START).0;
+                let Reply::Array(halves) = &reply else { panic!("{reply:?}") };
+                let [Reply::Bulk(next), Reply::Array(found)] = &halves[..] else { panic!() };
+                assert!(found.iter().all(|it| matches!(it, Reply::Bulk(it) if missing.remove(it))));
+                (cursor, pages) = (resp::parse_integer(next).unwrap() as u64, pages + 1);
+                assert!(!forbidden.contains(&cursor) && pages < 1000, "{cursor}");
+            }
+            assert!(missing.is_empty() && pages > 1, "{missing:?} after {pages} pages");
+        }
+    }
+}

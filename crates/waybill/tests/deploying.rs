@@ -792,6 +792,48 @@ fn a_reload_confines_a_user_to_its_keys_and_channels() {
     );
 }
 
+#[test]
+fn a_confined_users_listings_do_not_depend_on_forbidden_names() {
+    let site = Site::found(1);
+    let mut admin = site.connect(2, Some("admin"));
+    (0..50).for_each(|it| set(&mut admin, &format!("mine{it}")));
+    site.edit(|file| {
+        file.replace("name = \"app\"", "name = \"app\"\nkeys = ['mi*']\nscripts = true")
+    });
+    site.reload("a-0", "reloaded addresses");
+    let mut app = site.connect(2, Some("app"));
+    // The class fits nothing and is slow to try. Only a name that begins with `secret` comes so far.
+    let guess = format!("secret*[{}]", "\u{1}".repeat(3_000_000));
+    let mut lines = vec!["SCAN 0 COUNT 3".to_owned(), "PUBSUB CHANNELS".to_owned()];
+    lines.extend(
+        ["SCAN 0 COUNT 999 MATCH", "KEYS", "PUBSUB CHANNELS"].map(|it| format!("{it} {guess}")),
+    );
+    let scripted = lines.iter().map(|it| format!("EVAL return(redis.call(unpack(ARGV))) 0 {it}"));
+    let lines = Vec::from_iter(scripted.chain(lines.clone()));
+    let mut look = || Vec::from_iter(lines.iter().map(|it| call(&mut app, it)));
+    let before = look();
+
+    let secrets = Vec::from_iter((0..50).map(|it| format!("secret{it}-{}", "x".repeat(200))));
+    secrets.iter().for_each(|key| set(&mut admin, key));
+    let channel = format!("__keyspace@0__:{}", secrets[0]);
+    let mut subscriber = site.connect(2, Some("admin"));
+    call(&mut subscriber, &format!("SUBSCRIBE {channel}"));
+    let listed = Reply::Array(vec![Reply::bulk(&channel)]);
+    eventually("the census", || (call(&mut admin, "PUBSUB CHANNELS") == listed).then_some(()));
+    for ((line, before), after) in lines.iter().zip(before).zip(look()) {
+        assert_eq!(before, after, "{line:.70}");
+    }
+    // These would count the subscribers of a forbidden key.
+    for line in [format!("PUBSUB NUMSUB {channel}"), format!("PUBLISH {channel} set")] {
+        assert_error(call(&mut app, &line), "NOPERM");
+        assert_error(call(&mut app, &format!("EVAL redis.call(unpack(ARGV)) 0 {line}")), "NOPERM");
+    }
+    // Another's script may have put anything in its error's code.
+    call(&mut admin, "EVAL return({err=ARGV[1]..'\\32x'}) 0 secret");
+    assert!(format!("{:?}", call(&mut admin, "INFO errorstats")).contains("secret"));
+    assert!(!format!("{:?}", call(&mut app, "INFO everything")).contains("secret"));
+}
+
 /// Behind a balancer, the guesser's address is everyone's.
 #[test]
 fn a_guesser_does_not_lock_out_a_first_login_from_its_own_address() {

@@ -68,7 +68,7 @@ pub fn plan(
 /// The slot of every key that a `KEYS` or `SCAN` can find, if its pattern spells out a `{tag}`.
 fn slot_of_pattern(args: &[Bytes]) -> Option<u16> {
     let pattern = match args {
-        [name, pattern] if is(name, "keys") => pattern,
+        [name, pattern, ..] if is(name, "keys") => pattern,
         [name, _, options @ ..] if is(name, "scan") => {
             &options.chunks_exact(2).rfind(|option| is(&option[0], "match"))?[1]
         }

@@ -73,8 +73,17 @@ impl Monitors {
 }
 
 /// All that follows the word `AUTH` is hidden, so that a malformed login shows no password either.
+/// So is all that follows a name under `WB.ONCE`, unless that is a command on data.
 fn first_secret(args: &[Bytes]) -> Option<usize> {
-    let searched = if is(&args[0], "hello") || is(&args[0], "wb.once") { args } else { &args[..1] };
+    if let [name, _, inner @ ..] = args
+        && is(name, "wb.once")
+        && !inner.is_empty()
+    {
+        let is_data =
+            keyspace::lookup(&inner[0]).is_some() || wire::LedgerCommand::parse(inner).is_some();
+        return (!is_data).then_some(3);
+    }
+    let searched = if is(&args[0], "hello") { args } else { &args[..1] };
     searched.iter().position(|word| is(word, "auth")).map(|at| at + 1)
 }
 

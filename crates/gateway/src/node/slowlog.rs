@@ -49,9 +49,14 @@ impl SlowLog {
             Ok((Op::Stamp(key), _)) => Args::from_iter(["WATCH".into(), key]),
             _ => Args::from_iter(["EXEC".into()]),
         };
-        // Its last argument is the `wire::Grant` that the gateway has added.
-        if keyspace::lookup(&args[0]).is_some_and(|it| it.group == keyspace::Group::Scripting) {
-            args.pop();
+        // The gateway has added a `wire::Grant` to a script, and a confined user's permissions to a listing.
+        match keyspace::lookup(&args[0]) {
+            Some(command) if command.group == keyspace::Group::Scripting => _ = args.pop(),
+            Some(command) => {
+                let level = level::Level::OF_THIS_BUILD;
+                args.truncate(keyspace::split_off_permissions(command, &args, level).0.len());
+            }
+            None => {}
         }
         let mut words: Vec<_> = args.iter().take(MAX_WORDS).map(|word| shortened(word)).collect();
         if args.len() > MAX_WORDS {

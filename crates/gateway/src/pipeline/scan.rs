@@ -42,9 +42,10 @@ pub fn plan(planner: &Planner, slots: &SlotSet, mut args: Args) -> Result<Planne
     if runs.len() == 1 {
         return Ok(Planned::Read { slot, op: Op::Command(args) });
     }
+    // A confined user's permissions must stay last.
     let mut later = Args::from(&args[..2]);
-    later.extend(args[2..].chunks(2).filter(|it| !is(&it[0], "count")).flatten().cloned());
     later.extend(["COUNT", LATER_COUNT].map(Bytes::from));
+    later.extend(args[2..].chunks(2).filter(|it| !is(&it[0], "count")).flatten().cloned());
     let piece = |run: &Range<u16>| {
         later[1] = cursor_at(run.start);
         let op = Op::Command(if run.start == slot { args.clone() } else { later.clone() });

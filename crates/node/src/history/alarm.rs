@@ -28,8 +28,16 @@ const UNPROVEN_FOR: Duration = Duration::from_secs(3600);
 pub struct Alarms(Arc<Mutex<Vec<(report::LostAlarm, Losses)>>>);
 
 impl Alarms {
-    pub(crate) fn reports(&self) -> Vec<report::LostAlarm> {
-        self.0.lock().expect("no holder panics").iter().map(|(report, _)| report.clone()).collect()
+    /// Anyone may read a report, so it has a table's number for its keys unless it may name those.
+    pub(crate) fn reports(&self, names_keys: bool) -> Vec<report::LostAlarm> {
+        let alarms = self.0.lock().expect("no holder panics");
+        let report = |(at, (report, _)): (usize, &(report::LostAlarm, _))| match names_keys {
+            true => report.clone(),
+            false => {
+                report::LostAlarm { from: format!("[[lost]] table {}", at + 1), ..report.clone() }
+            }
+        };
+        alarms.iter().enumerate().map(report).collect()
     }
 
     pub(super) fn tell(&self, query: &Query, found: &mut Found) {

@@ -341,9 +341,15 @@ fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
         8,
         &["multi", "lrange {schedule}events 0 -1", "del {schedule}events", "exec"],
     );
-    await_status(&cluster, 1, &["A scheduler has lost jobs", "1 job from schedule"]);
-    let gauge = || metric(&get(&cluster, "ap-0", "/metrics").1, "lost_jobs", r#"from="schedule""#);
+    await_status(&cluster, 1, &["A scheduler has lost jobs", "1 job from [[lost]] table 1"]);
+    let gauge =
+        || metric(&get(&cluster, "ap-0", "/metrics").1, "lost_jobs", r#"from="[[lost]] table 1""#);
     eventually("the metric", || (gauge() == 1.0).then_some(()));
+    for path in ["/report", "/metrics", "/cluster"] {
+        let page = get(&cluster, "ap-0", path).1;
+        let names_key = page.contains("\"schedule\"") || page.contains("from schedule");
+        assert!(page.contains("[[lost]] table 1") && !names_key, "{page}");
+    }
     // Only the alarm now knows that the job did not pass through a queue.
     flood(&mut client, 128, &["lpop {schedule}events 999"]);
     assert_eq!(lost_by(&cluster, &format!("{LOST} --node ap-0")), jobs([2]));

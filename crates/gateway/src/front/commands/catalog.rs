@@ -140,6 +140,7 @@ fn info(command: Description) -> Reply {
         ("write", command.access == Some(Access::Write)),
         ("readonly", command.access == Some(Access::Read)),
         ("denyoom", command.grows),
+        ("pubsub", command.group == "pubsub"),
         ("blocking", command.blocking),
         ("movablekeys", !matches!(command.key_spec, KeySpec::None | KeySpec::Range { .. })),
     ];

@@ -53,7 +53,9 @@ pub fn info(call: &mut Call, args: &[Bytes]) -> Handled {
                 _ = write!(text, "{name}:{value}\r\n");
             }
         }
-        for (code, count) in call.server.errors.by_code().filter(|_| section == "Errorstats") {
+        // Another user's script can make a code of any name or value.
+        let shows_codes = section == "Errorstats" && call.profile.permissions.is_none();
+        for (code, count) in call.server.errors.by_code().filter(|_| shows_codes) {
             _ = write!(text, "errorstat_{code}:count={count}\r\n");
         }
         match section {

@@ -77,7 +77,7 @@ pub fn interpret(call: &mut Call, args: Args, is_idle: bool) -> Action {
 }
 
 #[inline]
-fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
+fn interpret_data(call: &mut Call, mut command: DataCommand) -> Action {
     call.profile.last_row = row_in_catalog(&command);
     if let Some(row) = call.profile.last_row {
         call.server.calls.note(row);
@@ -107,6 +107,9 @@ fn interpret_data(call: &mut Call, command: DataCommand) -> Action {
     if call.profile.transaction.is_open() {
         let max_bytes = call.server.config.limits.max_request_bytes;
         return call.profile.transaction.queue(command, max_bytes).into();
+    }
+    if listing.is_some() {
+        permissions::confine_listing(call, &mut command);
     }
     // A cluster client does not know our own commands, and sends them to only one node.
     let is_added_up = !command.scope().is_keyed() && command.spec().is_some();

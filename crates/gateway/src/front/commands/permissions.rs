@@ -2,8 +2,10 @@
 
 use cluster::Database;
 use keyspace::{Guard, Listing, Meter};
+use level::Level;
 use resp::Reply;
 
+use super::Call;
 use crate::front::connection::Profile;
 use crate::pipeline::plan::DataCommand;
 
@@ -17,7 +19,7 @@ pub fn check<T: Default>(
     check: impl FnOnce(Guard, Database) -> Result<T, Reply>,
 ) -> Result<T, Reply> {
     let Some(permissions) = &profile.permissions else { return Ok(T::default()) };
-    check(Guard::new(permissions, &Meter::default()), profile.database)
+    check(Guard::new(permissions, &Meter::at(Level::OF_THIS_BUILD)), profile.database)
 }
 
 /// Returns how the command's reply must be filtered, if it must.
@@ -38,4 +40,14 @@ pub fn check_data(profile: &Profile, command: &DataCommand) -> Result<Option<Lis
             listing => Ok(listing),
         }
     })
+}
+
+/// Has the shards pass over forbidden names, if they can. The reply of a cluster below level 4 can only be filtered.
+pub fn confine_listing(call: &Call, command: &mut DataCommand) {
+    let is_below =
+        |shard| call.shards.get(shard).level().is_some_and(|it| !it.reaches(Level::FOURTH));
+    if command.spec().is_some() && !call.shards.map().shards().any(is_below) {
+        let added = call.profile.permissions.iter().flat_map(|it| keyspace::confine(it));
+        added.for_each(|it| command.append(it));
+    }
 }

@@ -129,7 +129,7 @@ pub const COMMANDS: &[LocalCommand] = &[
              Does nothing on the cluster address."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
         .doc("", "Ends READONLY."),
-    row(OURS, "wb.ask", -2, Refused, super::history::ask).alone().needs(Some(Role::Admin))
+    row(OURS, "wb.ask", -2, Refused, super::history::ask).unmonitored().alone().needs(Some(Role::Admin))
         .doc("piece [piece ...]", "Passes a request to other nodes, for `waybill apply`, `waybill restart` and the like."),
     row(OURS, "wb.history", 3, Refused, super::history::search).alone()
         .doc("shard query", "Searches a shard's history of removed items, for `waybill history` and `waybill lost`."),
