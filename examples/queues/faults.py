@@ -13,7 +13,7 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from itertools import pairwise
 
-from fleet import Failure
+from fleet import Failure, Fleet
 
 KILLED, CUT_OFF = "eu", "ap"
 OUTAGE_SECONDS = 15
@@ -81,7 +81,7 @@ class Tap:
             sink.shutdown(socket.SHUT_WR)
 
 
-def ask(fleet, *words):
+def ask(fleet: Fleet, *words: str) -> bytes:
     url = f"redis://{next(iter(fleet.addresses.values()))}/{fleet.database}"
     return subprocess.run(["redis-cli", "-u", url, *words], capture_output=True, check=True).stdout
 

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -95,7 +96,7 @@ class Fleet:
         for log in sorted(self.folder.glob("*.log")) if failure else []:
             print(f"--- {self.name}: {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
 
-    def start(self, role, region, address=None):
+    def start(self, role: str, region: str, address: str | None = None) -> None:
         """`role` is "work" or "produce"."""
         library = LIBRARIES[self.name]
         url = f"redis://{address or self.addresses[region]}/{self.database}"
@@ -176,7 +177,7 @@ class Fleet:
             self.kill(role, region)
             self.start(role, region)
 
-    def wait(self, what, is_done, step=lambda: time.sleep(0.1)):
+    def wait(self, what: str, is_done: Callable[[], bool], step: Callable[[], None] = lambda: time.sleep(0.1)) -> None:
         deadline = time.monotonic() + PATIENCE
         while not is_done():
             self.check_alive()
@@ -184,7 +185,7 @@ class Fleet:
                 raise Failure(f"gave up waiting until {what}")
             step()
 
-    def wait_for_producers(self):
+    def wait_for_producers(self) -> None:
         def answered():
             return self.events("queued").keys() | self.events("error").keys()
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import faults
 import outages
 import restarts
+import setups
 from fleet import KINDS, LIBRARIES, Failure, Fleet
 
 # The examples delay a job by 2 s, and some libraries round that down to whole seconds.
@@ -91,7 +92,7 @@ def main():
     parser.add_argument("--waybill", required=True, help="the program")
     parser.add_argument("--cluster", type=Path, required=True, help="the folder of `waybill local up`")
     parser.add_argument("--tools", type=Path, required=True, help="where the libraries are installed")
-    parser.add_argument("trial", choices=["once", "features", "speed", "faults", "outages", "restarts"])
+    parser.add_argument("trial", choices=["once", "features", "speed", "faults", "outages", "restarts", "setups"])
     parser.add_argument("libraries", nargs="+", choices=LIBRARIES)
     options = parser.parse_args()
     # The last node of each region, so that most databases are on another node than their clients'.
@@ -99,7 +100,7 @@ def main():
 
     with tempfile.TemporaryDirectory() as folder:
         fleets = [Fleet(name, addresses, options.tools, Path(folder)) for name in options.libraries]
-        if drilled := {"faults": faults, "outages": outages, "restarts": restarts}.get(options.trial):
+        if drilled := {"faults": faults, "outages": outages, "restarts": restarts, "setups": setups}.get(options.trial):
             return drilled.drill(fleets, options.waybill, options.cluster)
         trial = {"once": once, "features": features, "speed": speed}[options.trial]
         with ThreadPoolExecutor(len(fleets) if trial is once else 1) as pool:

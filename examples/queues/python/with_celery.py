@@ -5,8 +5,10 @@ import os
 from celery import Celery
 
 import job
+from safe_celery import OnceTask
 
-app = Celery("example", broker=job.URL, backend=job.URL)
+app = Celery("example", broker=job.URL, backend=job.URL, task_cls=OnceTask)
+app.conf.broker_transport = "safe_celery:Transport"
 app.conf.redis_socket_timeout = 700
 # A worker that reconnects puts its tasks back under a WATCH of this record, so no other may write to it.
 app.conf.broker_transport_options = {

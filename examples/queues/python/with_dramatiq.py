@@ -6,8 +6,9 @@ import dramatiq
 from dramatiq.brokers.redis import RedisBroker
 
 import job
+from safe_dramatiq import OnceRedis
 
-dramatiq.set_broker(RedisBroker(client=job.reconnecting()))
+dramatiq.set_broker(RedisBroker(client=OnceRedis.from_url(job.PATIENT_URL)))
 
 
 @dramatiq.actor(max_retries=1, min_backoff=1000, max_backoff=1000)

@@ -4,9 +4,10 @@ import sys
 from datetime import timedelta
 
 from redis import Redis
-from rq import Queue, Retry, Worker
+from rq import Queue, Retry
 
 import job
+from safe_rq import SafeWorker
 
 queue = Queue(connection=Redis.from_url(job.PATIENT_URL))
 
@@ -21,6 +22,6 @@ def enqueue(name):
 
 if __name__ == "__main__":
     if sys.argv[1:] == ["work"]:
-        Worker(["default"], connection=job.reconnecting()).work(with_scheduler=True)
+        SafeWorker(["urgent", "default"], connection=job.reconnecting()).work(with_scheduler=True)
     else:
         job.produce(enqueue)

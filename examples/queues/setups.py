@@ -1,0 +1,148 @@
+"""Takes RQ, Dramatiq and Celery through the faults that their set-ups are for. Each job must run exactly once."""
+
+import random
+import re
+import socket
+import subprocess
+import time
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from faults import ask
+from fleet import HERE, KINDS, Failure, Fleet
+
+# The faults are in this region, and the producer is in the other.
+NEAR, FAR = "eu", "us-east"
+SHUTDOWN_ROUNDS = 6
+# RQ takes about this long over a job, so its signal comes at any step.
+RQ_JOB_SECONDS = 2.3
+HANG_SECONDS, CALM_SECONDS = 2, 6
+ROUND_SECONDS = 0.2
+# How long workers go on after the last job, in which one might run it again.
+LINGER = 10
+
+
+class Trial:
+    def __init__(self, fleet: Fleet, waybill: str, cluster: Path) -> None:
+        self.fleet, self.waybill, self.cluster = fleet, waybill, cluster
+        nodes = tomllib.loads((cluster / "cluster.toml").read_text())["node"]
+        self.nodes = [it for it in nodes if it["region"] == NEAR]
+
+    def feed(self, seconds: float) -> None:
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            self.fleet.check_alive()
+            self.fleet.submit(KINDS[len(self.fleet.submitted) % len(KINDS)])
+            time.sleep(ROUND_SECONDS)
+
+    def fault(self, verb: str, node: str) -> None:
+        with subprocess.Popen([self.waybill, "local", "fault", "--dir", self.cluster, verb, node]) as process:
+            while process.poll() is None:
+                self.feed(ROUND_SECONDS)
+        if process.returncode:
+            raise Failure(f"could not {verb} {node}")
+
+    def wait_until_all_work(self) -> None:
+        fleet, since = self.fleet, time.time()
+
+        def top_up() -> None:
+            if len(fleet.submitted) < len(fleet.attempts()) + 3 * len(fleet.addresses):
+                fleet.submit("plain")
+            time.sleep(ROUND_SECONDS)
+
+        workers = {name for role, name in fleet.processes if role == "work"}
+        fleet.wait("every worker runs a job", lambda: {it.region for it in fleet.attempts(since)} == workers, top_up)
+
+    def start_workers(self, address: str | None = None) -> None:
+        for name in self.fleet.addresses:
+            self.fleet.start("work", name, address)
+        self.wait_until_all_work()
+
+    @contextmanager
+    def balancer(self) -> Iterator[str]:
+        """The shipped HAProxy file, before this region's nodes."""
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            text = re.sub(r"\n +server .*", "", (HERE / "../../deploy/haproxy.cfg").read_text())
+            text = text.replace("bind :6379", f"bind fd@{listener.fileno()}")
+            for node in self.nodes:
+                text += f"    server {node['name']} {node['client']} port {node['http'].split(':')[1]}\n"
+            path = self.fleet.folder / "haproxy.cfg"
+            path.write_text(text)
+            with subprocess.Popen(["haproxy", "-db", "-q", "-f", path], pass_fds=[listener.fileno()]) as process:
+                try:
+                    yield f"127.0.0.1:{listener.getsockname()[1]}"
+                finally:
+                    process.kill()
+
+    def judge(self, requeued: str | None = None) -> None:
+        """Jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""
+        fleet = self.fleet
+        fleet.wait_for_producers()
+
+        def requeue() -> None:
+            if requeued and (fields := ask(fleet, "WB.UNCLAIMED", requeued, "1").split()):
+                ask(fleet, "WB.REQUEUE", requeued, fields[0].decode())
+            time.sleep(ROUND_SECONDS)
+
+        def missing() -> set[str]:
+            return set(fleet.submitted.keys() - fleet.events("ran").keys())
+
+        try:
+            fleet.wait("every job has run", lambda: not missing(), requeue)
+        except Failure as failure:
+            raise Failure(f"{fleet.name}: {failure}: {sorted(missing())}") from None
+        time.sleep(LINGER)
+        if twice := [name for name, runs in fleet.events("ran").items() if len(runs) > 1]:
+            raise Failure(f"{fleet.name}: these jobs ran twice: {twice}")
+        print(f"{fleet.name:9} {len(fleet.submitted)} jobs each ran once", flush=True)
+
+
+def rq(trial: Trial) -> None:
+    """Busy workers get SIGTERM."""
+    fleet = trial.fleet
+    for _ in range(SHUTDOWN_ROUNDS):
+        trial.start_workers()
+        workers = [fleet.processes["work", name] for name in fleet.addresses]
+        for worker in workers:
+            time.sleep(random.uniform(0, RQ_JOB_SECONDS / 2))
+            worker.terminate()
+        if any(worker.wait(60) for worker in workers):
+            raise Failure("a worker has failed")
+    trial.start_workers()
+    trial.judge()
+
+
+def dramatiq(trial: Trial) -> None:
+    """The workers' node stops, or is killed, and starts again."""
+    node = trial.nodes[0]
+    trial.start_workers(node["client"])
+    for verb in ["stop", "kill"] * 4:
+        trial.feed(CALM_SECONDS)
+        trial.fault(verb, node["name"])
+        trial.fault("start", node["name"])
+    trial.judge()
+
+
+def celery(trial: Trial) -> None:
+    """Behind a balancer, each node in turn hangs and is killed."""
+    with trial.balancer() as address:
+        trial.start_workers(address)
+        for node in trial.nodes * 2:
+            trial.feed(CALM_SECONDS)
+            trial.fault("pause", node["name"])
+            trial.feed(HANG_SECONDS)
+            trial.fault("kill", node["name"])
+            trial.fault("start", node["name"])
+        trial.judge(requeued="celery")
+
+
+def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
+    trials = {it.__name__: it for it in [rq, dramatiq, celery]}
+    if others := [it.name for it in fleets if it.name not in trials]:
+        raise Failure(f"these have no such trial: {others}")
+    for fleet in fleets:
+        with fleet:
+            fleet.start("produce", FAR)
+            trials[fleet.name](Trial(fleet, waybill, cluster))

@@ -1,0 +1,41 @@
+import io.lettuce.core.ClientOptions.DisconnectedBehavior;
+import io.lettuce.core.RedisException;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
+import io.lettuce.core.cluster.RedisClusterClient;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Scanner;
+
+/** A producer on Lettuce's cluster client. ../README.md describes its input and output. */
+public class WithLettuce {
+  static RedisClusterClient connect(String[] nodes) {
+    var seeds = Arrays.stream(nodes).map(it -> RedisURI.create("redis://" + it)).toList();
+    var client = RedisClusterClient.create(seeds);
+    var refresh = ClusterTopologyRefreshOptions.builder().enablePeriodicRefresh(Duration.ofSeconds(2));
+    client.setOptions(
+        ClusterClientOptions.builder()
+            // This also fails the commands that are in flight when a connection breaks.
+            .disconnectedBehavior(DisconnectedBehavior.REJECT_COMMANDS)
+            .topologyRefreshOptions(refresh.build())
+            .build());
+    return client;
+  }
+
+  public static void main(String[] nodes) {
+    var commands = connect(nodes).connect().async();
+    for (var input = new Scanner(System.in); input.hasNext(); ) {
+      String list = input.next(), job = input.next();
+      try {
+        commands.rpush(list, job).whenComplete((length, error) -> report(job, error));
+      } catch (RedisException error) {
+        report(job, error);
+      }
+    }
+  }
+
+  static void report(String job, Throwable error) {
+    System.out.println(job + (error == null ? " queued" : " error"));
+  }
+}
