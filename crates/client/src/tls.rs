@@ -1,7 +1,7 @@
 //! The client's side of TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -50,6 +50,15 @@ impl<Socket: Read + Write> Transport<Socket> {
     /// Whether a short read leaves nothing behind in the socket.
     pub fn is_plain(&self) -> bool {
         self.tls.is_none()
+    }
+}
+
+impl Transport<TcpStream> {
+    /// Says that nothing more will be sent. Replies can still be read.
+    pub fn end_output(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return self.socket.shutdown(Shutdown::Write) };
+        tls.send_close_notify();
+        send_records(tls, &mut self.socket)
     }
 }
 

@@ -118,6 +118,8 @@ impl Ask {
     }
 }
 
+const WATCHED_REFUSAL: &str = "EXECABORT Transaction discarded because of: TRYAGAIN ";
+
 /// A reply, without the differences between RESP2 and RESP3.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -195,9 +197,11 @@ impl Answer {
         }
     }
 
-    /// The first word of an error.
+    /// The first word of an error. The refusal of a watched transaction counts as the `TRYAGAIN` that it quotes, and
+    /// is held to the same promises.
     pub fn code(&self) -> Option<&str> {
         match self {
+            Answer::Error(text) if text.starts_with(WATCHED_REFUSAL) => Some("TRYAGAIN"),
             Answer::Error(text) => text.split([' ', '\t']).next(),
             _ => None,
         }

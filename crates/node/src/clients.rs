@@ -85,7 +85,11 @@ impl ClientSocket for Socket {
     }
 
     fn has_input(&self) -> bool {
-        self.has_unread_bytes()
+        self.peek().is_some_and(|count| count > 0)
+    }
+
+    fn has_input_or_end(&self) -> bool {
+        self.peek().is_some()
     }
 
     fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()> {

@@ -28,6 +28,7 @@ mod history;
 mod last_word;
 mod later_release;
 mod leases;
+mod leaving_workers;
 mod local;
 mod main_job;
 mod migrating;

@@ -12,17 +12,11 @@ use crate::shards::Shards;
 /// The most memory that a node spends on those copies. Beyond it, the shards keep the items.
 const COPIES_BYTES_MAX: usize = 256 << 20;
 
-/// A client that has sent more than this at once may be in the middle of a pipeline.
-const WHOLE_REQUEST_BYTES: u64 = 512;
-
 #[derive(Default)]
 pub struct Unread {
     replies: VecDeque<Popped>,
     /// The earliest time at which the connection's last input may have arrived.
     last_input: Duration,
-    /// Where in the input its last request began, and how much output it had read by then.
-    request_start: u64,
-    read: u64,
 }
 
 impl Unread {
@@ -46,18 +40,6 @@ impl Unread {
         while let Some(read) = self.replies.pop_front_if(|it| it.reached < arrived) {
             shards.get_mut(read.shard).deliveries().note_read(read.receipt);
         }
-    }
-
-    /// Input has come from a client that has been sent the answer to all that it had asked.
-    pub fn note_request(&mut self, received: u64, written: u64) {
-        if received - std::mem::replace(&mut self.request_start, received) <= WHOLE_REQUEST_BYTES {
-            self.read = written;
-        }
-    }
-
-    /// How much output the client has read, if it waits for each request's replies.
-    pub fn read_in_turn(&self) -> u64 {
-        self.read
     }
 
     /// The socket is gone, and what [`Unread::note_break`] has not taken counts as read.

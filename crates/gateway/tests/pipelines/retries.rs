@@ -1,4 +1,5 @@
-//! go-redis sends a whole pipeline again, with its applied writes, if the first reply is `TRYAGAIN` and a space.
+//! go-redis sends a whole pipeline again, with its applied writes, if the first reply is `TRYAGAIN` and a space. Some
+//! cluster clients do so for any reply, and send a transaction again without its `WATCH`.
 
 use waybill_gateway::Entrance;
 
@@ -42,8 +43,51 @@ fn go_redis_is_kept_from_repeating_a_pipeline_however_much_of_it_has_come() {
             for rest in ["", "\r\nINCR bar", "\r\nGET bar"] {
                 let reply = |name| refusal(entrance, Some(name), &format!("{first}{rest}"));
                 assert!(reply("go-redis(,go1.23)").starts_with("-TRYAGAIN\t"));
-                assert!(reply("redis-py").starts_with("-TRYAGAIN "));
+                let is_plain = entrance == Entrance::Plain || rest.is_empty();
+                let start = if is_plain { "-TRYAGAIN " } else { "-TRYAGAIN\t" };
+                assert!(reply("redis-py").starts_with(start));
             }
         }
+    }
+}
+
+#[test]
+fn a_cluster_client_may_retry_only_a_lone_command_that_takes_no_job() {
+    let long = format!("SET bar {}", "x".repeat(2000));
+    for (request, may_retry) in [
+        ("GET bar", true),
+        ("RPUSH bar job", true),
+        ("LPOP bar", false),
+        ("BLPOP bar 1", false),
+        ("WB.ONCE id LPOP bar", false),
+        ("EVAL return(1) 1 bar", false),
+        ("MULTI\r\nLPOP bar\r\nEXEC", false),
+        ("PING\r\nGET bar", false),
+        ("GET bar\r\nPING", false),
+        ("GET bar\r\nRPUSH ba", false),
+        ("CLIENT SETNAME worker\r\nGET bar", false),
+        // It may be the first piece of a pipeline.
+        (&long, false),
+    ] {
+        for library in [None, Some("redis-rs"), Some("GlidePy")] {
+            let replies = refusal(Entrance::Cluster, library, request);
+            assert!(replies.contains("-TRYAGAIN"), "{request:.40}: {replies}");
+            assert_eq!(replies.contains("-TRYAGAIN "), may_retry, "{request:.40}: {replies}");
+        }
+    }
+}
+
+#[test]
+fn a_cluster_client_may_not_retry_what_may_be_the_last_piece_of_a_pipeline() {
+    let mut rig = Rig::in_cluster();
+    [NEAR[0], FAR].into_iter().for_each(|it| rig.gateway.handle_link_down(rig.now, it));
+    let client = rig.client_at(Entrance::Cluster);
+    rig.send(client, &format!("RPUSH foo {}\r\n", "x".repeat(2000)));
+    rig.wait(client, 1);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(client, 1), [":1"]);
+    for start in ["-TRYAGAIN\t", "-TRYAGAIN "] {
+        rig.send(client, "GET bar\r\n");
+        assert!(rig.listen(client, 2000).starts_with(start));
     }
 }

@@ -52,6 +52,8 @@ pub trait ClientSocket: Connection {
     ) -> io::Result<&'a [u8]>;
     /// Asks the kernel whether input is waiting, which the last poll may not have reported.
     fn has_input(&self) -> bool;
+    /// The same for anything that a read would find, which includes the end of the input.
+    fn has_input_or_end(&self) -> bool;
     /// Writes once. [`Connection::written`] shows how much was taken, even after an error: TLS can
     /// send several records before one fails.
     fn write(&mut self, pieces: &[IoSlice]) -> io::Result<()>;

@@ -5,6 +5,10 @@
 //! what a host does when a process exits or closes with input unread. So delivery takes two looks
 //! at the socket: one to sample how much is acknowledged, and one a quarter of a second later to
 //! see that no reset came. A steady worker costs one ioctl for each look, however much it pops.
+//!
+//! A proxy or a TLS library may acknowledge a reply for a client that has gone, and send no reset. So
+//! a reply also counts only if it had reached the other host before that ended its input. The end
+//! acknowledges all that its sender had by then, and cannot have followed a reply that it arrived before.
 
 use std::time::Duration;
 
@@ -50,6 +54,9 @@ pub struct Delivery {
     /// Nothing past here is written until all up to here is confirmed.
     delay_past: u64,
     wants_look: bool,
+    /// The output from here on was written while unread input was waiting, which may hold the end.
+    blind_from: Option<u64>,
+    has_seen_end: bool,
 }
 
 impl Delivery {
@@ -74,6 +81,31 @@ impl Delivery {
         if self.delay_past == 0 {
             self.delay_past = self.awaited;
         }
+    }
+
+    /// Call this before each write. `has_input_or_end` is asked only if a pop's reply is about to leave.
+    #[inline]
+    pub fn note_write(&mut self, written: u64, has_input_or_end: impl FnOnce() -> bool) {
+        if written < self.awaited && self.blind_from.is_none() && has_input_or_end() {
+            self.blind_from = Some(written);
+        }
+    }
+
+    /// A read has emptied the socket, and has not found the end.
+    pub fn note_input_goes_on(&mut self) {
+        self.blind_from = None;
+    }
+
+    /// The client has ended its input. The first time, returns how much output had surely reached it by then.
+    pub fn note_end(&mut self, acknowledged: impl FnOnce() -> u64) -> Option<u64> {
+        self.delay_later_replies();
+        let is_first = !std::mem::replace(&mut self.has_seen_end, true);
+        is_first.then(|| {
+            // Only a pop's reply is worth the system call.
+            let reached =
+                if self.confirmed < self.awaited { acknowledged() } else { self.confirmed };
+            reached.min(self.blind_from.unwrap_or(u64::MAX))
+        })
     }
 
     pub fn write_limit(&self) -> u64 {

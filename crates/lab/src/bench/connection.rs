@@ -304,7 +304,7 @@ impl<Op> Connection<Op> {
 
 pub(super) fn classify(reply: Reply) -> Result<Reply, Failure> {
     let Reply::Error(error) = reply else { return Ok(reply) };
-    Err(match error.split(' ').next().unwrap_or_default() {
+    Err(match error.split([' ', '\t']).next().unwrap_or_default() {
         "UNKNOWN" => Failure::Unknown,
         code if REFUSALS.contains(&code) => Failure::Refused,
         _ => Failure::Unexpected(error.into_owned()),

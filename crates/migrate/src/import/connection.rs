@@ -113,6 +113,8 @@ impl Connection {
         match error.split(' ').next().unwrap_or_default() {
             // A node that has just started answers `TIME` so.
             "ERR" if error.contains("not yet learnt the time") => Err(Failure::Passing(text)),
+            // A transaction with watches gets this in place of `TRYAGAIN`.
+            "EXECABORT" if error.contains("because of: TRYAGAIN") => Err(Failure::Passing(text)),
             "ERR" | "WRONGTYPE" | "EXECABORT" | "TOOCOSTLY" => Ok(reply),
             "TRYAGAIN" | "UNKNOWN" | "LOADING" | "BUSY" | "CLUSTERDOWN" | "MASTERDOWN" => {
                 Err(Failure::Passing(text))

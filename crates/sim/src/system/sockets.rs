@@ -24,7 +24,8 @@ pub enum Up {
     Connect(SocketAddr, Entrance),
     /// As in TCP, they also say how much of all output had arrived when they were sent.
     Bytes(Vec<u8>, u64),
-    Fin,
+    /// So does this.
+    Fin(u64),
     Reset,
     /// A reset that strikes in the middle of the next write, when its bytes have left. Unless it `is_whole`, that write
     /// may be a partial one like any other.
@@ -130,6 +131,10 @@ impl ClientSocket for Socket {
         self.has_unpolled || !self.unread.is_empty()
     }
 
+    fn has_input_or_end(&self) -> bool {
+        self.has_input() || self.is_hung_up()
+    }
+
     fn write(&mut self, pieces: &[io::IoSlice]) -> io::Result<()> {
         let bytes = Vec::from_iter(pieces.iter().map(|it| &it[..])).concat();
         if self.is_full || bytes.is_empty() {
@@ -206,7 +211,10 @@ impl Sockets {
             }
             Up::Reset => socket.incoming = Incoming::Reset,
             _ if socket.is_hung_up() => return,
-            Up::Fin => socket.incoming = Incoming::Finished,
+            Up::Fin(total) => {
+                socket.acknowledged = socket.acknowledged.max(total);
+                socket.incoming = Incoming::Finished;
+            }
             Up::Bytes(bytes, total) => {
                 socket.acknowledged = socket.acknowledged.max(total);
                 socket.unread.extend(bytes);

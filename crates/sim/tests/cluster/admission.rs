@@ -178,7 +178,8 @@ fn run_at_twice_the_load(plan: Plan, saving: usize, recover: fn(&mut Scene) -> S
 }
 
 /// Pipelines pops behind pushes that the link takes seconds to carry. Returns how many commands were
-/// done, and how many jobs are listed, each in the worse of the two scenes.
+/// done, and how many jobs are listed, each in the worse of the two scenes. A job that arrived in time is listed too if
+/// it was beside a refused command, and is not counted.
 fn run_pipeline(bytes_per_second: u32, depth: usize) -> (usize, usize) {
     run_pipelines(bytes_per_second, depth, 10_000, 1)
 }
@@ -210,7 +211,8 @@ fn run_pipelines_after(
         let span = scene.run(1);
         scene.load.scale_rate(|_| true, 0.0);
         scene.run(8000);
-        let counts = (scene.load.measure(&span, |_| true).done(), scene.unclaimed(0));
+        let stranded = scene.unclaimed(0) - scene.suspected_replies();
+        let counts = (scene.load.measure(&span, |_| true).done(), stranded);
         scene.end();
         counts
     });

@@ -16,6 +16,7 @@ mod crossing_twins;
 mod crossings;
 mod dates;
 pub mod dead_shards;
+mod discarded_replies;
 mod due_keys;
 pub mod events;
 mod eviction;

@@ -53,6 +53,7 @@ impl Client {
             && self.output.is_empty()
             && self.output.deliveries() == 0
             && self.unread.is_empty()
+            && self.companions.is_empty()
             && !self.conduct.has_taken(&node.follow_ups)
             && self.take_run.lone_takes().next().is_none()
             && self.profile.transaction.bytes() == 0

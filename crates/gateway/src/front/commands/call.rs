@@ -64,6 +64,8 @@ pub enum Action {
     Close(Reply),
     /// Do not reply, to this command or the next.
     SkipReply,
+    /// The client has said that it reads its replies and then leaves.
+    Quit,
     Send(Planned),
     /// Its replies will be among the connection's notices. A command with very many names is done in
     /// parts, and the `rest` is deferred.

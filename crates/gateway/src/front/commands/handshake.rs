@@ -71,7 +71,7 @@ pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
 }
 
 pub fn quit(_: &mut Call, _: &[Bytes]) -> Handled {
-    Ok(Action::Close(Reply::OK))
+    Ok(Action::Quit)
 }
 
 pub fn hello(call: &mut Call, args: &[Bytes]) -> Handled {

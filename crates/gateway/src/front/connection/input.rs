@@ -175,6 +175,12 @@ impl Input {
         Some((self.parser.parse(&mut self.buffer, limits).transpose()?, arrived))
     }
 
+    /// The earliest time at which any of the unparsed input may have reached this machine.
+    pub fn oldest_arrival(&mut self) -> Option<Duration> {
+        let deferred = self.deferred.as_ref().map(|&(_, arrived)| arrived);
+        deferred.or_else(|| self.arrivals.oldest(self.buffer.len()))
+    }
+
     /// The unparsed bytes, if the next command begins with them.
     #[inline]
     pub fn ahead(&self) -> &[u8] {

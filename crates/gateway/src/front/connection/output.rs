@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use resp::{Protocol, Reply, Sink};
 
+use crate::delivery::companions::suspicion_of;
 use crate::delivery::popped::Popped;
 use crate::node::error_counts::ErrorCounts;
 use crate::node::pubsub::SHARED_BYTES_MIN;
+use crate::shards::Suspicion;
 
 /// A buffer that grew beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -61,6 +63,14 @@ pub struct Output {
     consumed: usize,
     written: u64,
     deliveries: VecDeque<Delivery>,
+    /// How much the client's host has received.
+    delivered: u64,
+    /// Present once the client's input has ended. Only the output up to here had surely reached it by then.
+    reached_at_end: Option<u64>,
+    /// The client has sent `QUIT`, and so is taken to read on after the end of its input.
+    pub has_quit: bool,
+    /// What the errors and omissions since it was last taken say of the pops beside them.
+    suspicion: Option<Suspicion>,
     /// The socket is gone, so replies are dropped.
     is_closed: bool,
     /// The client wants no replies, or not the next one. Notices are sent all the same.
@@ -111,7 +121,7 @@ impl Output {
     /// Adds a reply.
     pub fn push_reply(&mut self, reply: &Reply, protocol: Protocol) {
         if let Reply::Error(text) = reply {
-            self.errors.note(text.as_bytes());
+            self.note_error(text.as_bytes());
         }
         if self.drops_reply() {
             return;
@@ -125,6 +135,22 @@ impl Output {
             _ => reply.encode(protocol, &mut self.buffer),
         }
         self.review_buffer();
+    }
+
+    #[cold]
+    fn note_error(&mut self, text: &[u8]) {
+        self.errors.note(text);
+        self.suspicion = self.suspicion.max(suspicion_of(text));
+    }
+
+    /// Some command will get no reply.
+    pub fn note_omission(&mut self) {
+        self.suspicion = Some(Suspicion::Strong);
+    }
+
+    #[inline]
+    pub fn take_suspicion(&mut self) -> Option<Suspicion> {
+        self.suspicion.take()
     }
 
     /// Adds the reply that `answer` writes, or else the one that it returns. Returns false if it has none.
@@ -213,7 +239,7 @@ impl Output {
     /// Adds a reply that is already encoded. Returns false if it is dropped.
     pub fn push(&mut self, reply: &[u8], popped: Option<Popped>) -> bool {
         if let [b'-', text @ ..] = reply {
-            self.errors.note(text);
+            self.note_error(text);
         }
         if self.drops_reply() {
             return false;
@@ -286,9 +312,22 @@ impl Output {
         }
     }
 
-    /// The client has received the output up to `position`. Returns the popped items in that.
+    /// The client has ended its input, when only the output up to `reached` had surely reached it.
+    pub fn note_end_of_input(&mut self, reached: u64) {
+        self.reached_at_end = Some(self.reached_at_end.map_or(reached, |it| it.min(reached)));
+    }
+
+    /// Whether nobody may be left to read. A proxy or a TLS library acknowledges output all the same, and sends no reset.
+    pub fn may_be_abandoned(&self) -> bool {
+        self.reached_at_end.is_some() && !self.has_quit
+    }
+
+    /// The client's host has received the output up to `position`. Returns the popped items in that, but for those
+    /// that came after the client may have gone.
     pub fn confirm(&mut self, position: u64) -> impl Iterator<Item = Popped> {
-        let count = self.deliveries.partition_point(|it| it.end <= position);
+        self.delivered = self.delivered.max(position);
+        let limit = self.reached_at_end.filter(|_| !self.has_quit).unwrap_or(u64::MAX);
+        let count = self.deliveries.partition_point(|it| it.end <= self.delivered.min(limit));
         self.deliveries.drain(..count).map(|it| it.popped)
     }
 

@@ -21,8 +21,12 @@ impl Rig {
         let ids = receipts.flat_map(|all| {
             all.iter().map(|it| ReceiptId { number: all.number, position: it.position })
         });
-        let doubts =
-            ids.map(|receipt| Doubt { receipt, undelivered: true, returns: true, unseen: None });
+        let doubts = ids.map(|receipt| Doubt {
+            receipt,
+            undelivered: true,
+            returns: true,
+            ..Doubt::default()
+        });
         let (through, doubts) = (self.received(session), doubts.collect());
         let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
         let batch = Batch { settlement, ..self.batch(session, &[]) };
@@ -338,4 +342,25 @@ fn an_emptied_key_gets_its_end_back_however_many_other_keys_have_gone() {
         let ttl = rig.run("ttl q");
         assert!(matches!(ttl, Reply::Integer(900..=1000)), "{ttl:?}");
     }
+}
+
+/// A shared connection may have each of its pops suspected, for as long as its shard is full or another is away.
+#[test]
+fn weak_doubts_are_listed_but_never_fill_the_ledger() {
+    let mut rig = Rig::limited_to(MIB);
+    let mut pop = |is_weak| {
+        rig.run("rpush q x:10000");
+        assert_eq!(rig.send(2, &[command("lpop q")])[0].0, Outcome::Took);
+        let through = rig.received(2);
+        let receipt = ReceiptId { number: through, position: 0 };
+        let doubts = vec![Doubt { receipt, is_weak, ..Doubt::default() }];
+        let settlement = Some(Settlement { through, doubts, ..Settlement::default() });
+        let batch = Batch { settlement, ..rig.batch(2, &[]) };
+        rig.apply(2, vec![batch]);
+        assert!(!rig.state.tables.sessions[&2].has_receipts());
+        rig.labels("q").len()
+    };
+    let listed = Vec::from_iter((0..200).map(|_| pop(true)));
+    assert_eq!((listed[0], listed[199]), (1, 7));
+    assert_eq!(pop(false), 8);
 }

@@ -1,0 +1,31 @@
+# A pop shares the fate of its pipeline
+
+**Decision.** A pop is in doubt if the node fails, or never answers, a command that was unanswered together with it. Where the job has probably been used all the same, the doubt is *weak*, and a shard lists it only while its ledger is under an eighth full.
+
+## The problem
+
+A library that raises a pipeline's first error [discards the jobs in its other replies](bugs/refused-command-discarded-a-job.md). The protocol does not mark pipelines. On a shared connection the same bytes come from callers that have nothing to do with each other.
+If all their pops were listed, the ledger would fill and stop the queue. One shard's outage would then stop another's workers, and a full shard could not be drained.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Refuse the pop too | It is usually answered before the other command fails. |
+| Tell shared connections from pipelines by their traffic | Callers that wait for replies in order fall into bursts, which look like pipelines. |
+| List nothing for a shared connection, or for `OOM` | node-redis, GLIDE and redis-rs share their connection and drop whole pipelines too. |
+| Give each connection a ration of entries | Many connections still fill the ledger, and a real loser goes unlisted once its ration is spent. |
+| Keep a copy, and recall it at the failure | The copy dies with its node, and the node's death fails the pipeline too. |
+| **Keep the receipt open, and let the shard pass over weak doubts** | Chosen. The bound holds by construction, for any number of nodes and connections. |
+
+A doubt is weak for an `OOM`, for a library that shares its connection, and for a connection that has sent more while it was being answered. A worker with a connection of its own does lose each such job, so its doubts are firm. If they fill the ledger, its pops stop, which is right.
+
+A suspicion does not close the receipt. Otherwise a weak doubt, which the shard may drop, would take the place of the report that the reply was late or never sent.
+
+## What is left
+
+- Once the ledger is an eighth full, a pipeline that is dropped on a shared connection or for an `OOM` has its job only in the history.
+- Below level 4 a shard lists every weak doubt.
+- A pipeline whose pop is answered before its failing command has arrived counts as two.
