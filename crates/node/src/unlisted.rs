@@ -1,11 +1,13 @@
-//! The jobs in doubt that a node could tell no ledger of before it stopped. They wait in its folder for its next start.
+//! The jobs in doubt that a node has not yet been able to tell a ledger of. It saves them in its folder as soon as it learns
+//! of them, so that they are listed at its next start if it stops or is killed.
 //! If it is a spare by then, it has no gateway, and a holder lists them for it.
 
 use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::{fs, thread};
+use std::thread::JoinHandle;
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result};
 use gateway::Gateway;
@@ -28,8 +30,12 @@ const PORTION_BYTES: usize = 1 << 18;
 
 pub struct Unlisted {
     path: PathBuf,
-    /// The file is from the last stop, and goes once the ledgers have its jobs.
+    /// There may be a file, which goes once the ledgers have its jobs.
     is_pending: bool,
+    /// The [`Gateway::unlisted_version`] of the last save.
+    version: u64,
+    /// The change to the file that is under way.
+    writer: Option<JoinHandle<()>>,
     /// See [`undone_by_restore`].
     restore: Option<(Time, Time)>,
     /// Spares' jobs, each with whom to tell once they are listed.
@@ -48,8 +54,18 @@ fn read(path: &Path) -> Result<SavedJobs> {
     Ok(saved.unwrap_or_default())
 }
 
+fn write(path: &Path, saved: &SavedJobs) -> io::Result<()> {
+    let staged = path.with_extension("new");
+    let mut file = fs::File::create(&staged)?;
+    file.write_all(&saved.encode_to_vec()).and(file.sync_all())?;
+    fs::rename(&staged, path)?;
+    fs::File::open(path.with_file_name("."))?.sync_all()
+}
+
 fn delete(path: &Path) {
-    if let Err(error) = fs::remove_file(path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != ErrorKind::NotFound
+    {
         warn!("cannot delete {}: {error}", path.display());
     }
 }
@@ -125,7 +141,9 @@ impl Unlisted {
             Some(listed.map(|()| answering.condition()).into())
         });
         let (is_pending, restore) = (!saved.jobs.is_empty(), undone_by_restore(folder));
-        let unlisted = Unlisted { path, is_pending, restore, handed, listing_for: None };
+        let (version, writer) = (gateway.unlisted_version(), None);
+        let unlisted =
+            Unlisted { path, is_pending, version, writer, restore, handed, listing_for: None };
         unlisted.list(saved, gateway);
         Ok(unlisted)
     }
@@ -152,24 +170,47 @@ impl Unlisted {
         }
     }
 
-    fn review(&mut self, gateway: &Gateway) {
-        if self.is_pending && !gateway.has_unlisted_jobs() {
-            self.is_pending = false;
-            delete(&self.path);
+    /// Brings the file up to date, without waiting for the disk.
+    #[inline]
+    pub fn review(&mut self, gateway: &Gateway) {
+        let is_outdated = self.version != gateway.unlisted_version();
+        let is_needless = self.is_pending && !gateway.has_unlisted_jobs();
+        if (is_outdated || is_needless) && self.writer.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            self.begin_change(gateway);
         }
     }
 
-    pub fn save(&mut self, gateway: &Gateway) {
+    #[cold]
+    fn begin_change(&mut self, gateway: &Gateway) {
         let saved = SavedJobs { jobs: gateway.unlisted_jobs(), date: today() };
-        let (jobs, staged) = (saved.jobs.len(), self.path.with_extension("new"));
-        if jobs == 0 {
-            return self.review(gateway);
+        let (path, jobs) = (self.path.clone(), saved.jobs.len());
+        let change = move || match jobs {
+            0 => delete(&path),
+            _ => write(&path, &saved).unwrap_or_else(|error| {
+                warn!(jobs, "cannot save the jobs in doubt that no ledger has yet: {error}")
+            }),
+        };
+        if jobs > 0 || self.is_pending {
+            // If there is no thread to be had, the next turn tries again.
+            let Ok(writer) = thread::Builder::new().name("unlisted".into()).spawn(change) else {
+                return;
+            };
+            self.writer = Some(writer);
         }
-        let written = fs::File::create(&staged)
-            .and_then(|mut file| file.write_all(&saved.encode_to_vec()).and(file.sync_all()))
-            .and_then(|()| fs::rename(&staged, &self.path))
-            .and_then(|()| fs::File::open(self.path.with_file_name("."))?.sync_all());
-        match written {
+        (self.version, self.is_pending) = (gateway.unlisted_version(), jobs > 0);
+    }
+
+    /// Brings the file up to date as the node stops, and waits for that.
+    pub fn save(&mut self, gateway: &Gateway) {
+        self.writer.take().into_iter().for_each(|it| _ = it.join());
+        let saved = SavedJobs { jobs: gateway.unlisted_jobs(), date: today() };
+        let jobs = saved.jobs.len();
+        (self.version, self.is_pending) = (gateway.unlisted_version(), jobs > 0);
+        if jobs == 0 {
+            return delete(&self.path);
+        }
+        match write(&self.path, &saved) {
             Ok(()) => warn!(jobs, "some jobs in doubt will be listed when this node starts again"),
             Err(error) => warn!(jobs, "some jobs in doubt are only in the history: {error}"),
         }

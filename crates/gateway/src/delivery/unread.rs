@@ -51,6 +51,7 @@ impl Unread {
         for Popped { shard, receipt, .. } in self.replies.drain(..) {
             shards.get_mut(shard).deliveries().doubt(receipt, false);
             shards.broken.push((shard, receipt));
+            shards.broken_ever += 1;
         }
     }
 }

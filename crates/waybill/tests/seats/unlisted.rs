@@ -53,6 +53,22 @@ fn a_node_that_is_back_as_a_spare_has_its_saved_jobs_listed() {
 }
 
 #[test]
+fn a_node_that_is_killed_before_it_can_report_a_dead_workers_job_lists_it_at_its_next_start() {
+    let cluster = start(1, 1, NEVER);
+    let mut producer = cluster.client("ap-0");
+    call(&mut producer, "WB.HOLD 60000");
+    call(&mut producer, "RPUSH jobs job");
+    let worker = take_unread(&cluster, 0);
+    cluster.cut("eu", None).unwrap();
+    drop(worker);
+    eventually("the job to be saved", || has_saved_jobs(&cluster).then_some(()));
+    cluster.kill("eu-0").unwrap();
+    cluster.heal().unwrap();
+    cluster.start("eu-0").unwrap();
+    assert_eq!(await_listed(&cluster).len(), 1);
+}
+
+#[test]
 fn a_saved_job_is_not_listed_if_a_restore_has_undone_its_pop() {
     assert_restore_undoes_the_second_pop("");
 }
