@@ -154,3 +154,27 @@ fn redisson_sees_an_absent_homes_slots_pass_to_a_new_master_and_no_others_move()
     assert_eq!(masters(true), ["n0:6380@0 0-8191", "n1:6380@0 8192-16383"]);
     assert_eq!(masters(false), ["n1:16380@0 0-8191", "n1:6380@0 8192-16383"]);
 }
+
+/// These are Redis's replies.
+#[test]
+fn client_reply_on_is_always_answered() {
+    for (commands, replies) in [
+        ("CLIENT REPLY SKIP\r\nCLIENT REPLY ON", &["+OK", "+PONG"][..]),
+        ("CLIENT REPLY OFF\r\nCLIENT REPLY SKIP\r\nCLIENT REPLY ON", &["+OK", "+PONG"]),
+        ("CLIENT REPLY OFF\r\nCLIENT REPLY SKIP\r\nRESET", &["+RESET", "+PONG"]),
+        ("CLIENT REPLY SKIP\r\nRESET", &["+PONG"]),
+    ] {
+        let mut rig = Rig::new();
+        let client = rig.client();
+        rig.send(client, &format!("{commands}\r\nPING\r\n"));
+        assert_eq!(rig.wait(client, 2), replies, "{commands}");
+    }
+}
+
+#[test]
+fn reset_keeps_the_name_of_the_library() {
+    let mut rig = Rig::new();
+    let client = rig.client();
+    rig.send(client, "CLIENT SETINFO LIB-NAME GlidePy\r\nRESET\r\nCLIENT INFO\r\n");
+    assert!(rig.listen(client, 5).contains("lib-name=GlidePy"));
+}

@@ -64,6 +64,8 @@ pub enum Action {
     Close(Reply),
     /// Do not reply, to this command or the next.
     SkipReply,
+    /// Replies are wanted again, and this command's own is the first.
+    ResumeReplies,
     /// The client has said that it reads its replies and then leaves.
     Quit,
     Send(Planned),

@@ -78,7 +78,8 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
         [verb, attribute, value] if is(verb, "setinfo") => set_info(profile, attribute, value)?,
         [verb, mode] if is(verb, "reply") => {
             match () {
-                () if is(mode, "on") || is(mode, "off") => profile.is_muted = is(mode, "off"),
+                () if is(mode, "on") => return Ok(Action::ResumeReplies),
+                () if is(mode, "off") => profile.is_muted = true,
                 () if is(mode, "skip") => return Ok(Action::SkipReply),
                 () => return Err(SYNTAX),
             }

@@ -61,6 +61,8 @@ pub fn reset(call: &mut Call, _: &[Bytes]) -> Handled {
         // A stranger gets no more time to log in.
         call.profile.login = old.login;
     }
+    // As in Redis, the library stays. It decides which replies are late.
+    (call.profile.library, call.profile.library_version) = (old.library, old.library_version);
     if let Some(name) = old.certified_user {
         log_in_by_certificate(call.profile, &call.server.config, &name);
     }
