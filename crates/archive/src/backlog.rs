@@ -4,6 +4,9 @@
 //! happens when they take too much memory, and before a checkpoint replaces the log that they could be made from again.
 //! Each file is the object that the store is to get. It goes to whichever store the cluster has by then, since another
 //! address may lead to the same objects.
+//!
+//! The log of a shard that was formed or restored builds on its *origin*, the state in which it began. No checkpoint
+//! can make that again, so it is spooled too.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,11 +18,12 @@ use bytes::Bytes;
 use cluster::ShardId;
 use order::Time;
 use prost::Message;
-use replica::tape::Segment;
+use replica::tape::{Segment, Still};
 
+use crate::job::Work;
 use crate::name::{Name, Object};
 use crate::progress::Progress;
-use crate::snapshot::OBJECT_BYTES;
+use crate::snapshot::{self, OBJECT_BYTES};
 use crate::{Error, Result, Span, log, seal};
 
 /// Behind this many pieces, a segment joins the last one. So a long outage makes few files.
@@ -48,6 +52,7 @@ pub struct Backlog {
 #[derive(Default)]
 struct State {
     pieces: BTreeMap<Span, Piece>,
+    origin: Option<Origin>,
     memory_bytes: usize,
     spooled_bytes: u64,
     needless_files: Vec<String>,
@@ -67,6 +72,31 @@ enum Place {
     Spool { bytes: u64 },
 }
 
+enum Origin {
+    /// With the attempt by which its files are to be named.
+    Memory(Box<Still>, u32),
+    /// The manifest is last.
+    Spool { names: Vec<Name>, bytes: u64 },
+}
+
+impl Origin {
+    fn time(&self) -> Time {
+        match self {
+            Origin::Memory(still, _) => still.time,
+            Origin::Spool { names, .. } => names[0].object.time(),
+        }
+    }
+
+    /// It would keep old keys in memory.
+    fn is_heavy(&self) -> bool {
+        matches!(self, Origin::Memory(still, _) if has_keys(still))
+    }
+}
+
+pub(crate) fn has_keys(still: &Still) -> bool {
+    still.snapshot.keyspace.key_count() > 0
+}
+
 /// What becomes one object.
 pub(crate) enum Batch {
     Segments(Vec<Arc<Segment>>),
@@ -76,20 +106,32 @@ pub(crate) enum Batch {
 impl Backlog {
     /// Finds what an earlier run has spooled.
     pub(crate) fn open(disk: Arc<dyn Disk>, shard: ShardId) -> Backlog {
-        let mut state = State::default();
+        let (mut state, mut of_snapshots) = (State::default(), BTreeMap::new());
         // A disk that cannot list its files stops the replica at its next checkpoint.
         for file in disk.list().unwrap_or_default() {
             let Some(own) = file.strip_prefix(PREFIX) else { continue };
-            if let Some((_, Name { object: Object::Log { context, after, through }, .. })) =
-                Name::parse(&own.replace('+', "/"))
-            {
-                let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
-                let piece = Piece { since: None, place: Place::Spool { bytes } };
-                state.insert(Span { from: after, to: through, context }, piece);
-            } else {
-                state.needless_files.push(file);
+            let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
+            match Name::parse(&own.replace('+', "/")).map(|it| it.1) {
+                Some(Name { object: Object::Log { context, after, through }, .. }) => {
+                    let piece = Piece { since: None, place: Place::Spool { bytes } };
+                    state.insert(Span { from: after, to: through, context }, piece);
+                }
+                Some(name) => _ = of_snapshots.insert(name, bytes),
+                None => state.needless_files.push(file),
             }
         }
+        // A manifest is written last, and sorts first.
+        if let Some(&last @ Name { object: Object::Manifest { id, parts, .. }, .. }) =
+            of_snapshots.keys().next()
+        {
+            let own = of_snapshots.keys().filter(|it| it.object.snapshot() == Some(id));
+            let names = Vec::from_iter(own.skip(1).copied().chain([last]));
+            if names.len() == parts as usize + 1 {
+                let bytes = names.iter().filter_map(|it| of_snapshots.remove(it)).sum();
+                state.set_origin(Some(Origin::Spool { names, bytes }));
+            }
+        }
+        state.needless_files.extend(of_snapshots.keys().map(file_of));
         Backlog { disk, shard, syncing: Mutex::default(), state: state.into() }
     }
 
@@ -106,9 +148,33 @@ impl Backlog {
         self.state().reserve = bytes;
     }
 
-    /// Whether a sync has more to do than to spool.
+    /// Whether a sync has more to do than to spool the log.
     pub(crate) fn is_untidy(&self) -> bool {
-        !self.state().needless_files.is_empty()
+        let state = self.state();
+        !state.needless_files.is_empty() || state.origin.as_ref().is_some_and(Origin::is_heavy)
+    }
+
+    /// No other replica may use the same `attempt`.
+    pub(crate) fn keep_origin(&self, still: Box<Still>, attempt: u32) {
+        let mut state = self.state();
+        // A replay of the log makes it again.
+        if state.origin.as_ref().is_none_or(|it| it.time() != still.time) {
+            state.set_origin(Some(Origin::Memory(still, attempt)));
+        }
+    }
+
+    pub(crate) fn upload_of_origin(&self) -> Option<Work> {
+        Some(match self.state().origin.as_ref()? {
+            Origin::Memory(still, _) => Work::Snapshot(still.clone()),
+            Origin::Spool { names, .. } => Work::SpooledSnapshot(names.clone()),
+        })
+    }
+
+    pub(crate) fn drop_origin_if(&self, test: impl FnOnce(Time) -> bool) {
+        let mut state = self.state();
+        if state.origin.as_ref().is_some_and(|it| test(it.time())) {
+            state.set_origin(None);
+        }
     }
 
     pub(crate) fn push(&self, now: Duration, mut segment: Segment) {
@@ -163,14 +229,19 @@ impl Backlog {
     }
 
     /// The object in a file of the spool. One that is damaged is given up, and other replicas have its segments.
-    pub(crate) fn read(&self, span: Span) -> Result<Bytes> {
-        let name = self.file(&span);
-        let object = self.disk.read(&name).map_err(|it| it.to_string()).and_then(|it| {
-            seal::is_sound(&span.log(self.shard), &it).then_some(it).ok_or("it is damaged".into())
-        });
+    pub(crate) fn read(&self, name: Name) -> Result<Bytes> {
+        let object =
+            self.disk.read(&file_of(&name)).map_err(|it| it.to_string()).and_then(|it| {
+                seal::is_sound(&name, &it).then_some(it).ok_or("it is damaged".into())
+            });
         object.map_err(|why| {
-            self.discard(&mut self.state(), &span);
-            Error::Unreadable { name, why }
+            match name.object {
+                Object::Log { context, after, through } => {
+                    self.discard(&mut self.state(), &Span { from: after, to: through, context });
+                }
+                object => self.drop_origin_if(|it| it == object.time()),
+            }
+            Error::Unreadable { name: file_of(&name), why }
         })
     }
 
@@ -183,10 +254,43 @@ impl Backlog {
         drop(state);
         // The next start finds any that stay.
         needless.iter().for_each(|file| drop(self.disk.remove(file)));
+        let origin = self.spool_origin();
         while let Some(segments) = self.first_in_memory().filter(|it| it[0].after < end) {
             self.spool(&segments)?;
         }
-        Ok(())
+        origin
+    }
+
+    fn spool_origin(&self) -> io::Result<()> {
+        let (still, attempt) = match &self.state().origin {
+            Some(Origin::Memory(still, attempt)) => (Still::clone(still), *attempt),
+            _ => return Ok(()),
+        };
+        let (time, mut names, mut bytes) = (still.time, Vec::new(), 0);
+        let put = |name, object: Bytes| {
+            self.check_room(bytes + object.len() as u64)?;
+            names.push(name);
+            bytes += object.len() as u64;
+            self.write(&file_of(&name), &object).map(|()| object.len() as u64)
+        };
+        let id = (self.shard, attempt);
+        let written = snapshot::write(id, still, Default::default(), |_| Ok(()), put);
+        let mut state = self.state();
+        let is_wanted = state.origin.as_ref().is_some_and(|it| it.time() == time);
+        if is_wanted && written.is_ok() {
+            state.set_origin(Some(Origin::Spool { names, bytes }));
+        } else {
+            state.needless_files.extend(names.iter().map(file_of));
+            state.origin.take_if(|it| is_wanted && it.is_heavy());
+        }
+        written.map(drop)
+    }
+
+    fn check_room(&self, bytes: u64) -> io::Result<()> {
+        let free = self.disk.free_bytes()?;
+        let State { spooled_bytes, reserve, .. } = *self.state();
+        let has_room = spooled_bytes + bytes <= free.saturating_sub(reserve);
+        has_room.then_some(()).ok_or_else(|| io::Error::other("the spool is full"))
     }
 
     fn first_in_memory(&self) -> Option<Vec<Arc<Segment>>> {
@@ -197,11 +301,8 @@ impl Backlog {
 
     fn spool(&self, segments: &[Arc<Segment>]) -> io::Result<()> {
         let (span, object) = log::seal(self.shard, segments);
-        let (bytes, free) = (object.len() as u64, self.disk.free_bytes()?);
-        let State { spooled_bytes, reserve, .. } = *self.state();
-        if spooled_bytes + bytes > free.saturating_sub(reserve) {
-            return Err(io::Error::other("the spool is full"));
-        }
+        let bytes = object.len() as u64;
+        self.check_room(bytes)?;
         self.write(&self.file(&span), &object)?;
         let mut state = self.state();
         // Its last segment decides, since a writer that is on time has yet to upload that one.
@@ -231,7 +332,7 @@ impl Backlog {
     }
 
     fn file(&self, span: &Span) -> String {
-        format!("{PREFIX}{}", span.log(self.shard)).replace('/', "+")
+        file_of(&span.log(self.shard))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -239,7 +340,21 @@ impl Backlog {
     }
 }
 
+fn file_of(name: &Name) -> String {
+    format!("{PREFIX}{name}").replace('/', "+")
+}
+
 impl State {
+    fn set_origin(&mut self, origin: Option<Origin>) {
+        if let Some(Origin::Spool { bytes, .. }) = &origin {
+            self.spooled_bytes += bytes;
+        }
+        if let Some(Origin::Spool { names, bytes }) = std::mem::replace(&mut self.origin, origin) {
+            self.spooled_bytes -= bytes;
+            self.needless_files.extend(names.iter().map(file_of));
+        }
+    }
+
     fn insert(&mut self, span: Span, piece: Piece) {
         self.remove(&span);
         match &piece.place {

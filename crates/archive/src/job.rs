@@ -26,6 +26,8 @@ pub struct Job {
 pub(crate) enum Work {
     Log(Batch),
     Snapshot(Box<Still>),
+    /// The objects of a snapshot in the spool, the manifest last.
+    SpooledSnapshot(Vec<Name>),
     Spool,
 }
 
@@ -56,7 +58,7 @@ impl Job {
     pub fn kind(&self) -> Kind {
         match self.work {
             Work::Log(_) => Kind::Log,
-            Work::Snapshot(_) => Kind::Snapshot,
+            Work::Snapshot(_) | Work::SpooledSnapshot(_) => Kind::Snapshot,
             Work::Spool => Kind::Spool,
         }
     }
@@ -85,6 +87,9 @@ impl Job {
             Work::Snapshot(still) => {
                 upload(Box::new(|it| write_snapshot(it, settings, *still, attempt, goes_on)))
             }
+            Work::SpooledSnapshot(names) => {
+                upload(Box::new(|it| write_spooled(it, &self.backlog, &names, goes_on)))
+            }
             Work::Spool => self.backlog.sync().map(|()| Written::default()).map_err(Error::Spool),
         };
         Outcome { kind, result }
@@ -99,23 +104,28 @@ fn write_log(
 ) -> Result<Written> {
     let (span, object) = match batch {
         Batch::Segments(segments) => log::seal(settings.shard, &segments),
-        Batch::Spooled(span) => (span, backlog.read(span)?),
+        Batch::Spooled(span) => (span, backlog.read(span.log(settings.shard))?),
     };
-    let bytes = folder.put_sealed(span.log(settings.shard), object)?;
+    let bytes = folder.put(span.log(settings.shard), object)?;
     let log = vec![Stretch { after: span.from, through: span.to }];
     Ok(Written { bytes, progress: Progress { log, ..Progress::default() }, ..Written::default() })
 }
 
-/// Deletes the parts of an attempt that has failed, unless its manifest has got there after all.
-fn take_back(folder: Folder, settings: &Settings, time: Time, attempt: u32) -> Result<()> {
-    let shard = settings.shard;
-    let catalog = Catalog::of_shard(folder.store, folder.path, shard)?;
-    let timelines = catalog.timelines.values().filter(|it| !it.snapshots.contains_key(&time));
-    let objects = timelines.flat_map(|it| it.objects.keys().copied());
-    let parts = objects.filter(
-        |it| matches!(it, Object::Part { id, .. } if (id.time, id.attempt) == (time, attempt)),
-    );
-    folder.delete(parts.map(|object| Name { shard, object }))
+/// Another try writes the same objects, so a failure leaves nothing to take back.
+fn write_spooled(
+    folder: Folder,
+    backlog: &Backlog,
+    names: &[Name],
+    mut goes_on: impl FnMut(usize) -> bool,
+) -> Result<Written> {
+    let mut written = Written { is_full: true, ..Written::default() };
+    for &name in names {
+        let object = backlog.read(name)?;
+        goes_on(object.len()).then_some(()).ok_or(Error::Cancelled)?;
+        written.bytes += folder.put(name, object)?;
+        written.progress.snapshot = name.object.time();
+    }
+    Ok(written)
 }
 
 fn write_snapshot(
@@ -127,10 +137,19 @@ fn write_snapshot(
 ) -> Result<Written> {
     let (time, base) = (still.time, choose_base(folder, settings, &still)?);
     let pace = |bytes| goes_on(bytes).then_some(()).ok_or(Error::Cancelled);
-    let id = (settings.shard, attempt);
-    let written = snapshot::write(folder, id, still, base.unwrap_or_default(), pace);
+    let mut sent = Vec::new();
+    let put = |name, object| {
+        sent.push(name);
+        folder.put(name, object)
+    };
+    let written =
+        snapshot::write((settings.shard, attempt), still, base.unwrap_or_default(), pace, put);
+    // Nothing can show that a manifest which was sent has not arrived, so its parts stay.
+    if written.is_err() && sent.iter().all(|it| matches!(it.object, Object::Part { .. })) {
+        _ = folder.delete(sent.into_iter());
+    }
     Ok(Written {
-        bytes: written.inspect_err(|_| drop(take_back(folder, settings, time, attempt)))?,
+        bytes: written?,
         is_full: base.is_none(),
         unpruned: prune::run(folder.store, settings, time).err(),
         progress: Progress { snapshot: time, ..Progress::default() },

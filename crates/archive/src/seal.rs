@@ -27,11 +27,7 @@ pub struct Folder<'a> {
 
 impl<'a> Folder<'a> {
     /// Returns the object's size.
-    pub fn put(self, name: Name, message: &impl Message) -> Result<u64> {
-        self.put_sealed(name, seal(&name, message))
-    }
-
-    pub fn put_sealed(self, name: Name, object: Bytes) -> Result<u64> {
+    pub fn put(self, name: Name, object: Bytes) -> Result<u64> {
         let size = object.len() as u64;
         self.store.put(&name.within(self.path), object).map_err(Error::Store)?;
         Ok(size)

@@ -15,7 +15,7 @@ use replica::{Claims, Level, Snapshot, Tables, transfer};
 
 use crate::catalog::Listed;
 use crate::name::{Name, Object, SnapshotId};
-use crate::seal::{Folder, check_level};
+use crate::seal::{Folder, check_level, seal};
 use crate::{Error, Result};
 
 /// An object is closed at this size, before compression.
@@ -68,15 +68,15 @@ pub fn all_slots() -> impl Iterator<Item = u16> {
     0..ALL_SLOTS as u16
 }
 
-/// Returns the bytes stored. It drops each slot once that is written, so what the replica then overwrites is not in
-/// memory twice. `pace` is told the size of each part before it is sent.
-pub fn write(
-    folder: Folder,
+/// Gives `put` each object, the manifest last, and returns their size. It drops each slot once that is written, so what the
+/// replica then overwrites is not in memory twice. `pace` is told the size of each part before it is sent.
+pub fn write<E>(
     (shard, attempt): (ShardId, u32),
     Still { context, time, snapshot }: Still,
     base: Base,
-    mut pace: impl FnMut(usize) -> Result<()>,
-) -> Result<u64> {
+    mut pace: impl FnMut(usize) -> std::result::Result<(), E>,
+    mut put: impl FnMut(Name, Bytes) -> std::result::Result<u64, E>,
+) -> std::result::Result<u64, E> {
     let Snapshot { cut, mut keyspace, tables } = snapshot;
     let manifest = Manifest {
         level: tables.levels.in_force().0,
@@ -93,10 +93,11 @@ pub fn write(
         if filled >= OBJECT_BYTES || is_last {
             pace(mem::take(&mut filled))?;
             let object = Object::Part { timeline: context.timeline, id, index: parts };
-            stored += folder.put(Name { shard, object }, &mem::take(&mut part))?;
+            let name = Name { shard, object };
+            stored += put(name, seal(&name, &mem::take(&mut part)))?;
             parts += 1;
         }
-        Ok::<_, Error>(())
+        Ok::<_, E>(())
     };
     for number in all_slots() {
         if keyspace.slot_changed(number) <= base.time {
@@ -117,8 +118,8 @@ pub fn write(
         let bytes = rest.split_to(rest.len().min(OBJECT_BYTES));
         add(Chunk { bytes, ..Chunk::default() }, rest.is_empty())?;
     }
-    let object = Object::Manifest { context, id, parts };
-    Ok(stored + folder.put(Name { shard, object }, &manifest)?)
+    let name = Name { shard, object: Object::Manifest { context, id, parts } };
+    Ok(stored + put(name, seal(&name, &manifest))?)
 }
 
 /// The state of the last of these snapshots, each of which builds on the one before.

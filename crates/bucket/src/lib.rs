@@ -3,9 +3,10 @@
 //! It uses no conditional or multipart request, since stores differ most in those. A ranged one only resumes a download
 //! that has broken off.
 
+mod folder;
 mod keys;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -94,7 +95,8 @@ impl Access {
             }
         };
         let runtime = Builder::new_current_thread().thread_name("bucket").enable_all().build()?;
-        Ok(Bucket { store, runtime, landmark: None, patience: THROTTLING_PATIENCE })
+        let root = if let StoreUrl::Folder(path) = &self.url { Some(path.clone()) } else { None };
+        Ok(Bucket { store, runtime, root, landmark: None, patience: THROTTLING_PATIENCE })
     }
 
     fn s3(&self) -> Result<AmazonS3Builder> {
@@ -127,10 +129,27 @@ impl Access {
     }
 }
 
+/// What lies directly in a folder, by whole names.
+#[derive(Default)]
+struct Level {
+    objects: Vec<(String, u64)>,
+    folders: Vec<String>,
+}
+
+/// All of a store. It may have folders that are someone else's, as `lost+found` is.
+#[derive(Default)]
+pub struct Listing {
+    pub objects: Vec<(String, u64)>,
+    /// The folders at its top that cannot be listed whole, and why. None of their objects is among the others.
+    pub unreadable: BTreeMap<String, anyhow::Error>,
+}
+
 /// Several threads may use one at once.
 pub struct Bucket {
     store: Box<dyn ObjectStore>,
     runtime: Runtime,
+    /// Present if the store is a folder.
+    root: Option<std::path::PathBuf>,
     /// See [`Access::open_for`].
     landmark: Option<(std::path::PathBuf, String)>,
     /// How long a request that is throttled is repeated.
@@ -157,6 +176,9 @@ impl Bucket {
 
     /// The name and size of every object under a folder, at any depth.
     pub fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        if let Some(root) = &self.root {
+            return self.if_mounted(folder::list_deep(root, folder)?);
+        }
         let (folder, mut found) = (Path::parse(folder)?, Vec::<ObjectMeta>::new());
         // A listing of many pages goes on from where it was throttled, and each part of it gets the whole patience.
         while !self.run(async || {
@@ -181,24 +203,45 @@ impl Bucket {
 
     /// Every object in the store. The pages of one listing come one after another, so this lists the folders at the
     /// second level side by side. In an archive those are the shards'.
-    pub fn list_all(&self) -> Result<Vec<(String, u64)>> {
-        let step =
-            |folder: &Path| self.run(async || self.store.list_with_delimiter(Some(folder)).await);
-        let top = step(&Path::default())?;
-        let (mut objects, mut folders) = (top.objects, Vec::new());
-        for found in side_by_side(&top.common_prefixes, step)? {
-            objects.extend(found.objects);
-            folders.extend(found.common_prefixes);
+    pub fn list_all(&self) -> Result<Listing> {
+        let Level { objects, folders: tops } = self.level("")?;
+        let mut all = Listing { objects, ..Listing::default() };
+        for (top, level) in tops.iter().zip(side_by_side(&tops, |it| self.level(it))) {
+            let whole = level.and_then(|Level { mut objects, folders }| {
+                for deeper in side_by_side(&folders, |it| self.list(it)) {
+                    objects.extend(deeper?);
+                }
+                Ok(objects)
+            });
+            match whole {
+                Ok(objects) => all.objects.extend(objects),
+                Err(why) => drop(all.unreadable.insert(top.clone(), why)),
+            }
         }
-        let deeper = side_by_side(&folders, |it| self.list(it.as_ref()))?.into_iter().flatten();
-        Ok(objects.into_iter().map(name_and_size).chain(deeper).collect())
+        Ok(all)
     }
 
     /// The folders directly in a folder, each by the last part of its name.
     pub fn folders(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let last_part = |it: &String| it.rsplit('/').next().map(String::from);
+        Ok(self.level(folder)?.folders.iter().filter_map(last_part).collect())
+    }
+
+    fn level(&self, folder: &str) -> Result<Level> {
+        if let Some(root) = &self.root {
+            return self.if_mounted(folder::list(root, folder)?);
+        }
         let folder = Path::parse(folder)?;
         let found = self.run(async || self.store.list_with_delimiter(Some(&folder)).await)?;
-        Ok(found.common_prefixes.iter().filter_map(|it| it.filename().map(String::from)).collect())
+        Ok(Level {
+            objects: found.objects.into_iter().map(name_and_size).collect(),
+            folders: found.common_prefixes.into_iter().map(String::from).collect(),
+        })
+    }
+
+    /// A share that has gone meanwhile has listed as empty.
+    fn if_mounted<T>(&self, listed: T) -> Result<T> {
+        self.landmark.as_ref().map_or(Ok(()), check_mounted).map(|()| listed)
     }
 
     /// Passes over those that are gone already.
@@ -233,10 +276,7 @@ fn name_and_size(object: ObjectMeta) -> (String, u64) {
     (object.location.into(), object.size)
 }
 
-fn side_by_side<T: Send>(
-    folders: &[Path],
-    list: impl Fn(&Path) -> Result<T> + Sync,
-) -> Result<Vec<T>> {
+fn side_by_side<T: Send>(folders: &[String], list: impl Fn(&String) -> T + Sync) -> Vec<T> {
     let shares = folders.chunks(folders.len().div_ceil(LISTINGS_AT_ONCE).max(1));
     std::thread::scope(|scope| {
         let threads =
@@ -331,8 +371,27 @@ mod tests {
         let deep = (0..40).map(|it| format!("c/shard-{it}/log/object"));
         let names = BTreeSet::from_iter(deep.chain(["a", "c/b", "c/d/e"].map(String::from)));
         names.iter().for_each(|it| bucket.put(it, Bytes::new()).unwrap());
-        let mut listed = Vec::from_iter(bucket.list_all().unwrap().into_iter().map(|it| it.0));
+        let mut listed =
+            Vec::from_iter(bucket.list_all().unwrap().objects.into_iter().map(|it| it.0));
         listed.sort();
         assert_eq!(listed, Vec::from_iter(names));
+    }
+
+    /// `stat` fails on a link to itself, even for root.
+    #[test]
+    fn a_file_that_cannot_be_examined_fails_the_listings_that_would_lack_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let url = StoreUrl::Folder(folder.path().into());
+        let bucket = Access { url, endpoint: None, credentials: None }.open().unwrap();
+        for name in ["ours/log/a", "theirs/log/a"] {
+            bucket.put(name, Bytes::new()).unwrap();
+        }
+        std::fs::write(folder.path().join("ours/log/b#1"), "a draft").unwrap();
+        std::os::unix::fs::symlink("b", folder.path().join("theirs/log/b")).unwrap();
+        assert!(format!("{:#}", bucket.list("theirs").unwrap_err()).contains("theirs/log/b"));
+        assert_eq!(bucket.list("nobodys").unwrap(), []);
+        let Listing { objects, unreadable } = bucket.list_all().unwrap();
+        assert_eq!(objects, [("ours/log/a".into(), 0)]);
+        assert_eq!(Vec::from_iter(unreadable.keys()), ["theirs"]);
     }
 }

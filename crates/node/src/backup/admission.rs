@@ -41,7 +41,7 @@ impl Admission {
         }
     }
 
-    fn is_granted(&self) -> bool {
+    pub fn is_granted(&self) -> bool {
         fs::read_to_string(self.data.join(NAME)).is_ok_and(|it| it == self.store)
     }
 
@@ -53,23 +53,21 @@ impl Admission {
         self.check_among(&Machines::read(store, &self.cluster).map_err(anyhow::Error::msg)?)
     }
 
-    fn check_among(&self, owners: &Machines) -> Result<()> {
+    pub fn check_among(&self, owners: &Machines) -> Result<()> {
         let folder = format!("{}/{}", self.address.trim_end_matches('/'), self.cluster);
         ensure!(
-            !owners.are_foreign_to(&self.machines),
+            !owners.are_foreign_to(&self.machines) || self.is_granted(),
             "{folder} is the archive of a cluster on other machines, so this may be a copy. If it \
              replaces that cluster, delete {folder}/machines"
         );
         Ok(())
     }
 
-    /// The same for a subcommand, which leaves it to the node to say that a store is away.
-    pub fn check_in_advance(&self, config: &Config) -> Result<()> {
-        let owners = || {
-            let bucket = Access::of(&config.backup)?.open().ok()?.with_patience(PATIENCE);
-            Machines::read(&Objects(bucket.into()), &self.cluster).ok()
-        };
-        if self.is_granted() { Ok(()) } else { self.check_among(&owners().unwrap_or_default()) }
+    /// The machines of the archive's cluster, for a subcommand.
+    pub fn read_owners(&self, config: &Config) -> Result<Machines> {
+        let Some(access) = Access::of(&config.backup) else { return Ok(Machines::default()) };
+        let bucket = access.open_for(&self.cluster)?.with_patience(PATIENCE);
+        Machines::read(&Objects(bucket.into()), &self.cluster).map_err(anyhow::Error::msg)
     }
 
     /// Call it only after [`Admission::check`].

@@ -13,7 +13,7 @@ use cluster::{Config, Edition, Holder, Holders, News, Node, StoreChoice};
 
 use super::note::today;
 use super::plan::{Plan, with_store_of};
-use super::{Archive, Source, date_ranges, setting};
+use super::{Archive, Source, setting};
 use crate::news::OwnFile;
 use crate::transfer::message::read;
 
@@ -162,7 +162,7 @@ fn other_store<'a>(
         StoreChoice::Hosts => Ok(Some(&own.text)),
         // If the cluster still runs elsewhere, this is a copy.
         StoreChoice::Moved => {
-            Ok((scope == Scope::Whole && is_being_archived(latest) == Some(true)).then_some(""))
+            Ok((scope == Scope::Whole && check_unused(latest).is_err()).then_some(""))
         }
         StoreChoice::Unclear if scope == Scope::Shards => Ok(None),
         StoreChoice::Unclear => bail!(
@@ -247,23 +247,31 @@ impl<'a> RestoredNews<'a> {
     }
 }
 
-/// Watches the archive until its next segment is overdue.
-pub(super) fn is_being_archived(config: &Config) -> Option<bool> {
-    let access = Access::of(&config.backup)?;
+/// Fails unless the archive shows that its cluster has stopped writing. This watches it until its next segment is overdue.
+pub(super) fn check_unused(config: &Config) -> Result<()> {
+    let Some(access) = Access::of(&config.backup) else { return Ok(()) };
+    // One shard may write on while another is down.
     let end = || {
-        let archive = Archive::open(&access).ok()?;
-        Some(date_ranges(archive.catalog(Some(&config.cluster)).ok()?.spans()).last()?[1])
+        let archive = Archive::open(&access)?;
+        let own = archive.catalogs.iter().find(|it| it.folder == config.cluster);
+        let own = own.context("it shows nothing of that cluster")?;
+        let ends = own.shards().into_iter().map(|it| own.last_date(it));
+        anyhow::Ok(Vec::from_iter(ends))
     };
-    let first = end()?;
-    let patience = config.backup.log_every + UPLOAD_TAKES;
-    let until = Instant::now() + patience.saturating_sub(today().since(first)).min(WATCH_MAX);
+    let first = end().context("it cannot be read")?;
+    let quiet = today().since(first.iter().copied().max().unwrap_or_default());
+    let overdue_in = (config.backup.log_every + UPLOAD_TAKES).saturating_sub(quiet);
+    ensure!(
+        overdue_in <= WATCH_MAX,
+        "its next segment is not overdue for another {} s",
+        overdue_in.as_secs()
+    );
+    let until = Instant::now() + overdue_in;
     while Instant::now() < until {
         thread::sleep(UPLOAD_TAKES / 4);
-        if end()? > first {
-            return Some(true);
-        }
+        ensure!(end().context("it cannot be read")? == first, "that is still writing to it");
     }
-    Some(false)
+    Ok(())
 }
 
 /// A new cluster on other machines may have been given the same name.

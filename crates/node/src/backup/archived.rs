@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use archive::{Catalog, PastRestore, Point, Span};
-use bucket::Access;
+use bucket::{Access, Listing};
 use cluster::{ShardId, StoreUrl};
 use order::Time;
 use replica::{Claims, Snapshot};
@@ -18,6 +18,8 @@ pub struct Archive {
     pub url: StoreUrl,
     /// One for each cluster that has written there.
     pub catalogs: Vec<Catalog>,
+    /// The folders that cannot be listed, and why. Each may have a cluster that is not among the catalogs.
+    pub unreadable: BTreeMap<String, anyhow::Error>,
     store: Objects,
 }
 
@@ -37,11 +39,14 @@ impl Archive {
     pub fn open(access: &Access) -> Result<Archive> {
         let open = || {
             let store = Objects(access.open()?.into());
-            anyhow::Ok(Archive {
-                url: access.url.clone(),
-                catalogs: Catalog::list(&store, "")?,
-                store,
-            })
+            let Listing { objects, mut unreadable } = store.0.list_all()?;
+            unreadable.remove("lost+found");
+            // The address may end with the cluster's name.
+            if let Some((_, why)) = unreadable.iter().find(|it| it.0.starts_with("shard-")) {
+                bail!("{why:#}");
+            }
+            let catalogs = Catalog::of_listing(&store, &objects);
+            Ok(Archive { url: access.url.clone(), catalogs, unreadable, store })
         };
         open().with_context(|| format!("cannot list {}", access.url))
     }
@@ -51,6 +56,10 @@ impl Archive {
         let (url, mut found) = (&self.url, Vec::from_iter(&self.catalogs));
         if let Some(own) = found.iter().find(|it| Some(&it.folder[..]) == cluster) {
             return Ok(own);
+        }
+        let own = cluster.and_then(|it| self.unreadable.get(it));
+        if let Some(why) = own.or(self.unreadable.values().next()) {
+            bail!("cannot list {url}: {why:#}");
         }
         let names = Vec::from_iter(found.iter().map(|it| &it.folder[..])).join(", ");
         ensure!(

@@ -34,7 +34,7 @@ impl archive::Store for Objects {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<(String, u64)>, String> {
-        in_words(if folder.is_empty() { self.0.list_all() } else { self.0.list(folder) })
+        in_words(self.0.list(folder))
     }
 
     fn folders(&self, folder: &str) -> Result<BTreeSet<String>, String> {

@@ -204,6 +204,33 @@ fn restarts_of_all_while_the_store_is_away_leave_no_write_out() {
     assert_restores(&mut script, &times);
 }
 
+/// The log of either builds on the state in which it began, and no checkpoint has that.
+#[test]
+fn a_shard_that_is_formed_or_restored_while_the_store_is_away_keeps_its_dates_through_a_restart() {
+    for is_restored in [false, true] {
+        let mut script = start(|_| {});
+        let backup = script.save(&[0]).unwrap().unwrap();
+        script.stop_shard(0);
+        let disks = if is_restored { script.restored(0, &backup, None) } else { script.formed(0) };
+        script.put_in(disks);
+        script.archive().unreachable_from = vec![0, 1, 2, 3];
+        script.start_shard(0);
+        script.wait_until_whole().unwrap();
+        let mut times = Vec::new();
+        for round in 0..6 {
+            fill(&mut script, 0..200);
+            times.push(applied(&script));
+            script.wait(1000);
+            if round == 3 {
+                restart_all(&mut script);
+            }
+        }
+        script.archive().unreachable_from.clear();
+        script.wait(25_000);
+        assert_restores(&mut script, &times);
+    }
+}
+
 /// Copies the disks while a write of one node is on none, and a write of another is on its own. Then starts the shard from
 /// that copy. Returns whether a restore to that start is refused. Otherwise it must have what the shard has.
 fn refuses_the_start_from_a_copy_amid_writes(unsaved_at: usize, saved_at: usize) -> bool {

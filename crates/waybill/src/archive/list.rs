@@ -78,8 +78,11 @@ impl Args {
                     .for_each(|it| println!("\n{it}"));
             }
         }
-        ensure!(!clusters.is_empty(), "there is no archive at {}", archive.url);
         let own = config.map(|it| it.cluster);
+        if !archive.unreadable.is_empty() {
+            archive.catalog(own.as_deref())?;
+        }
+        ensure!(!clusters.is_empty(), "there is no archive at {}", archive.url);
         let mut meant = Vec::from_iter(&clusters);
         if self.from.is_none() || meant.iter().any(|it| Some(&it.cluster) == own.as_ref()) {
             meant.retain(|it| Some(&it.cluster) == own.as_ref());

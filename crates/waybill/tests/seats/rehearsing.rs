@@ -128,6 +128,44 @@ fn a_plan_gives_the_archive_to_other_machines_only_once_the_original_has_stopped
     await_archive(&next, store.path());
 }
 
+/// `stat` fails on a link to itself, even for root.
+#[test]
+fn an_archive_that_cannot_be_read_is_not_taken_for_an_unused_one() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let (from, own) = (
+        format!("--from {}/whole", real.dir().display()),
+        store.path().join(config(&real).cluster),
+    );
+    eventually("its machines", || own.join("machines").read_dir().ok()?.next()?.ok());
+    let next = site_for_copy(&real, 0, &table(store.path()));
+    succeeds(&next, &format!("plan-restore {from} --archive file --to plan"));
+    let restore = format!("restore --name eu-0 {from} --plan plan");
+    std::os::unix::fs::symlink("loop", own.join("loop")).unwrap();
+    hosts_file(&next).runs(&restore, 1, "cannot be read");
+
+    std::os::unix::fs::symlink("loop", own.join("machines/loop")).unwrap();
+    succeeds(&next, &restore);
+    assert!(!next.data_dir("eu-0").join("own-archive").exists());
+}
+
+#[test]
+fn a_folder_in_the_store_that_cannot_be_read_hides_no_other() {
+    let store = tempfile::tempdir().unwrap();
+    let (real, other) = (archiving(1, 0, store.path()), store.path().join("other"));
+    fs::create_dir(&other).unwrap();
+    std::os::unix::fs::symlink("loop", other.join("loop")).unwrap();
+    succeeds(&real, "backups");
+    let nameless = || {
+        let mut command = Command::new(WAYBILL);
+        command.args(["backups", "--from"]).arg(store.path()).output().unwrap().status.code()
+    };
+    assert_eq!(nameless(), Some(1));
+    fs::rename(other, store.path().join("lost+found")).unwrap();
+    assert_eq!(nameless(), Some(0));
+}
+
 #[test]
 fn a_cluster_that_changes_all_its_addresses_keeps_its_archive() {
     let store = tempfile::tempdir().unwrap();
