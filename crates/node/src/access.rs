@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use cluster::{Config, User};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::news::Desk;
 use crate::sequel::{Leaver, Then};
@@ -44,8 +44,8 @@ pub fn follow_news(desk: &Arc<Desk>, send: impl Fn(Command) + Send + 'static) {
     desk.watch(move || send(Command::Access(Access::of(watched.config()))));
 }
 
-/// For a node whose disk is empty. Its host's file may name users that `waybill apply` has since removed, so it
-/// takes logins only once it has had enough nodes' news. Its own counts if it `is_restored` with the whole cluster.
+/// For a node whose disk is empty, or has lost its news. Its host's file may name users that `waybill apply` has since
+/// removed, so it takes logins only once it has had enough nodes' news. Its own counts if it `is_restored` with the whole cluster.
 ///
 /// A node that began with no users has a `restarter`, for if there are some. Nothing that strangers have sent outlives that.
 pub fn await_file(
@@ -55,8 +55,9 @@ pub fn await_file(
     send: impl Fn(Command) + Send + 'static,
 ) -> io::Result<thread::JoinHandle<()>> {
     thread::Builder::new().name("access".into()).spawn(move || {
+        let why = if desk.is_unsure() { "has lost its news" } else { "is new" };
         info!(
-            "the data folder is new, so logins wait until other nodes have told who the users are"
+            "the data folder {why}, so logins wait until other nodes have told who the users are"
         );
         let has_heard = |name: &str| desk.has_heard(name) || (is_restored && name == desk.name());
         while let Some(names) = to_ask(&desk.config(), desk.name(), has_heard) {
@@ -64,6 +65,7 @@ pub fn await_file(
             thread::sleep(ASKING_INTERVAL);
         }
         send(Command::Access(Access::of(desk.config())));
+        desk.end_doubt().unwrap_or_else(|why| warn!("{why:#}"));
         if let Some(leaver) = restarter.filter(|_| !desk.config().users.is_empty()) {
             info!("restarting, since the applied cluster file has users");
             return leaver.leave(Then::Restart);

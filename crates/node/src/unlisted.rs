@@ -93,8 +93,7 @@ fn add_to(folder: &Path, source: &Path) -> Result<bool> {
     let mut seen = HashSet::new();
     saved.jobs.extend(read(&path)?.jobs);
     saved.jobs.retain(|it| seen.insert(it.encode_to_vec()));
-    crate::news::replace(folder, NAME, &saved.encode_to_vec())
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    crate::small_file::write_bytes(&path, &saved.encode_to_vec())?;
     Ok(true)
 }
 

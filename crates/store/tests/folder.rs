@@ -101,7 +101,9 @@ fn a_folder_takes_another_seat_only_once_its_own_node_has_erased_the_last() {
 
     let folder = as_spare("eu-0").unwrap();
     assert_eq!(Folder::seat_at(path).as_deref(), Some("eu-0"));
-    let kept_by_a_restore = folder.keep_aside(0).unwrap();
+    let mut changes = folder.changes();
+    let kept_by_a_restore = folder.keep_aside(0, &mut changes).unwrap();
+    changes.carry_out(Vec::new()).unwrap();
     folder.shard(0).unwrap().create("log").unwrap();
     folder.erase_seat().unwrap();
     assert_eq!((Folder::seat_at(path), folder.shard_path(0).exists()), (None, false));
@@ -114,4 +116,25 @@ fn a_folder_takes_another_seat_only_once_its_own_node_has_erased_the_last() {
     let kept = folder.keep_seat_aside().unwrap();
     folder.erase_seat().unwrap();
     assert!(kept[0].join("log").exists());
+}
+
+#[test]
+fn changes_that_have_failed_midway_are_finished_by_whoever_opens_the_folder() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = Folder::open(path.path(), &identity()).unwrap();
+    folder.shard(0).unwrap().create("old").unwrap();
+    folder.stage(0).unwrap().create("new").unwrap();
+    let (mut changes, obstacle) = (folder.changes(), path.path().join("note.draft"));
+    let aside = folder.keep_aside(0, &mut changes).unwrap();
+    folder.adopt_staged(0, &mut changes);
+    changes.write(&path.path().join("note"), b"done".into());
+    fs::create_dir(&obstacle).unwrap();
+    assert!(changes.carry_out(Vec::new()).is_err());
+    drop(folder);
+    assert!(Folder::open(path.path(), &identity()).is_err());
+    fs::remove_dir(obstacle).unwrap();
+    let folder = Folder::open(path.path(), &identity()).unwrap();
+    assert!(aside.join("old").exists() && folder.shard_path(0).join("new").exists());
+    assert_eq!(fs::read(path.path().join("note")).unwrap(), b"done");
+    assert_eq!(Folder::finish_changes(path.path()).unwrap(), None);
 }

@@ -133,10 +133,8 @@ impl Command {
                 println!("{name} is a founding member. Start it with `waybill node`.");
             }
             Command::Backup { node: Node { config, name }, to } => {
-                let (config, news) = node::news::inquire(&config, &name)?;
                 let backup::Backup { date: time, bytes, lacking, missed } =
                     backup::take(&config, &name, &to)?;
-                backup::save_setting(&config, &news, &to)?;
                 if let Some(problem) = missed.values().next() {
                     anyhow::bail!(
                         "the backup in {} lacks {}, and so slots {lacking}. It has the other shards; keep your last whole backup too\n  {problem:#}",
@@ -157,12 +155,8 @@ impl Command {
             Command::PlanRestore(plan) => plan.run()?,
             Command::Restore(restore) => restore.run()?,
             Command::UndoRestore { node: Node { config, name }, id, shard, to } => {
-                let config = locate_for(&config, &name)?;
-                let all = match to {
-                    Some(earlier) => vec![backup::undo_restore_to(&config, &name, &earlier)?],
-                    None => backup::undo_restore(&config, &name, &shard, id.as_deref())?,
-                };
-                for undone in all {
+                let undo = to.map_or(backup::Undo::Restore { only: shard, id }, backup::Undo::To);
+                for undone in undo.run(&config, &name)? {
                     print_undone(undone);
                 }
                 println!(
@@ -171,7 +165,7 @@ impl Command {
                 );
             }
             Command::Recover { node: Node { config, name }, shard, to } => {
-                let recovery = backup::recover(&locate_for(&config, &name)?, &name, shard, &to)?;
+                let recovery = backup::recover(&config, &name, shard, &to)?;
                 println!("Saved {} keys of shard {shard} in {}.\n", recovery.keys, to.display());
                 print_losses(&name, shard, &recovery);
             }
@@ -236,7 +230,7 @@ fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undo
         None => println!("Shard {shard} keeps the data that it went back to, and is sure of it."),
     }
     if let Some(path) = set_aside {
-        println!("The files that it had since are in {}.", path.display());
+        println!("The files that it had since are in {path}.");
     }
     if let Some(restore) = guessed {
         println!(

@@ -62,7 +62,7 @@ impl Args {
         let folder = self
             .to
             .with_added_extension(format!("{:08x}.backup", RandomState::new().hash_one(()) as u32));
-        backup::take(&node::news::locate_for(&config, &name)?, &name, &folder)?;
+        backup::take(&config, &name, &folder)?;
         let written = write(&Source::Folder(folder.clone()), self.set_aside, &self.to, trailers);
         fs::remove_dir_all(&folder)?;
         written

@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use cluster::{Config, ShardId};
-use node::backup::{self, AppliedFile, Plan, RestoredNews, Source, StatedStore};
-use node::news::locate_for;
+use node::backup::{self, AppliedFile, Plan, RestoredNews, StatedStore};
+use node::news::{inquire, knows_own_seat};
 use node::storage::{describe_spare, seat_of};
 
 use crate::archive::PointArgs;
@@ -105,27 +105,35 @@ impl Args {
         let (path, name, is_whole) =
             (&self.node.config, &self.node.name[..], self.shard.is_empty());
         let plan = self.plan.as_deref().map(Plan::read).transpose()?;
-        let known = &locate_for(path, name)?;
+        let (known, heard) = &inquire(path, name)?;
         let (from, mut news, former_seat) = match plan {
             Some(plan) => {
                 let from = self.point.source_of_plan(&self.from, known, &plan)?;
                 (from, RestoredNews::of_plan(path, name, plan)?, None)
             }
             None => {
-                let prepare = |from: Source| {
-                    let seat =
-                        backup::former_seat(&from, &known.cluster, name).filter(|_| is_whole);
-                    (RestoredNews::new(path, name, &from, is_whole).map(|it| (from, it)), seat)
-                };
                 let source = self.point.source(&self.from, Some(known));
-                match source.map_or_else(|why| (Err(why), None), prepare) {
+                let seat = match &source {
+                    _ if !is_whole => Ok(None),
+                    Ok(from) => backup::former_seat(from, &known.cluster, name),
+                    Err(why) => Err(anyhow!("{why:#}")),
+                };
+                let may_hold = seat_of(known, name)?.is_none() && !knows_own_seat(known, name);
+                let seat = if may_hold { seat } else { seat.or(Ok(None)) }.with_context(|| {
+                    format!("cannot tell whether the spare {name} held a seat, and needs data")
+                })?;
+                let prepare = |from| Ok((RestoredNews::new(path, name, &from, is_whole)?, from));
+                match source.and_then(prepare) {
                     // A free spare needs no source.
-                    (Err(_), None) if is_spare(known, name)? => return Ok(()),
-                    (prepared, seat) => prepared.map(|(from, news)| (from, news, seat))?,
+                    Err(_) if seat.is_none() && is_spare(known, name)? => return Ok(()),
+                    prepared => prepared.map(|(news, from)| (from, news, seat))?,
                 }
             }
         };
         let config = &news.config(&known.holders(), former_seat.as_ref())?;
+        if !is_whole {
+            news.hear(heard);
+        }
         let restore = backup::Restore {
             config,
             name,
@@ -140,8 +148,7 @@ impl Args {
             pass_over_spare(&restore);
             return Ok(());
         }
-        let restored = restore.run()?;
-        news.save()?;
+        let restored = restore.run(Some(&news))?;
         print_applied_file(news.outcome(), &restore, path);
         let is_log_only = seat_of(config, name)?.is_some_and(|seat| config.nodes[seat].log_only);
         restored.iter().for_each(|restored| print_restored(restored, config, is_log_only));

@@ -5,14 +5,14 @@
 //! admission away, unless its plan names the store.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use archive::{Machines, Store};
 use bucket::Access;
 use cluster::Config;
+use store::Changes;
 
 use super::objects::Objects;
 
@@ -79,15 +79,13 @@ impl Admission {
         if self.is_granted() {
             return Ok(());
         }
-        crate::news::replace(&self.data, NAME, self.store.as_bytes())
-            .with_context(|| format!("cannot write {}", self.data.join(NAME).display()))
+        crate::small_file::write_bytes(&self.data.join(NAME), self.store.as_bytes())
     }
 
-    pub fn revoke(&self) -> Result<()> {
-        let path = self.data.join(NAME);
-        match fs::remove_file(&path) {
-            Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
-            outcome => outcome.with_context(|| format!("cannot delete {}", path.display())),
+    pub fn set_with(&self, changes: &mut Changes, is_granted: bool) {
+        match is_granted {
+            true => changes.write(&self.data.join(NAME), self.store.clone().into()),
+            false => changes.remove(&self.data.join(NAME)),
         }
     }
 }

@@ -3,13 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use archive::Machines;
 use bucket::Access;
 use cluster::{Config, Edition, Holder, Holders, News, Node, StoreChoice};
+use store::Changes;
 
 use super::note::today;
 use super::plan::{Plan, with_store_of};
@@ -85,6 +86,8 @@ impl Choice {
         };
         news.file.take_if(|it| it.is_planned && is_draft(it));
         let present = own.in_force(name, &news)?.1;
+        let known = found.iter().map(|it| it.revision).fold(present.revision, u32::max);
+        setting::check_has_applied(source, &own.config.cluster, known)?;
         let is_later = |it: &&Edition| {
             it.revision > present.revision
                 && last_applied(news.file.iter().chain([*it]).map(stamp)) == Some(stamp(it))
@@ -176,7 +179,7 @@ fn other_store<'a>(
     }
 }
 
-/// The news with which a node is restored. Nothing is written before [`RestoredNews::save`].
+/// The news with which a node is restored. It is written together with the data.
 pub struct RestoredNews<'a> {
     own: OwnFile,
     name: &'a str,
@@ -242,8 +245,13 @@ impl<'a> RestoredNews<'a> {
         Ok(config)
     }
 
-    pub fn save(&self) -> Result<()> {
-        self.own.save_news(self.name, &self.news)
+    /// Takes in what the machines that run have told. A node that is restored beside them would hear it only after its start.
+    pub fn hear(&mut self, news: &News) {
+        self.news.merge(news);
+    }
+
+    pub(super) fn save_with(&self, changes: &mut Changes) -> Result<()> {
+        self.own.save_news_with(changes, self.name, &self.news)
     }
 }
 
@@ -285,8 +293,7 @@ fn continues(later: &Config, present: &Config) -> bool {
 
 fn latest(source: &Source, cluster: &str) -> Result<Option<Edition>> {
     let bytes = match source {
-        Source::Folder(folder) if !folder.join(NAME).exists() => return Ok(None),
-        Source::Folder(folder) => fs::read(folder.join(NAME))?.into(),
+        Source::Folder(folder) => return setting::APPLIED.read(folder)?.undamaged(),
         Source::Archive { access, .. } => {
             let bucket = access.open()?;
             let objects = bucket.list(&format!("{cluster}/{NAME}"))?;

@@ -4,7 +4,6 @@
 //! itself if its peers then give it a seat in a shard that has yet to start.
 
 use std::ffi::OsString;
-use std::fs;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 
@@ -18,10 +17,9 @@ use tracing::{info, warn};
 
 use super::running::Running;
 use super::{Plan, Restore, Saved, Source};
-use crate::transfer::message;
+use crate::small_file::{Found, SmallFile};
 
-/// Its name in the data folder.
-const NAME: &str = "deferred-restore";
+const FILE: SmallFile<Deferred> = SmallFile::named("deferred-restore");
 
 #[derive(Message)]
 struct Deferred {
@@ -73,19 +71,20 @@ impl Restore<'_> {
             }
         }
         let _lock = Folder::open_as_spare(data, &self.config.cluster, self.name)?;
-        let mut bytes = Vec::new();
-        message::write(&mut bytes, &deferred)?;
-        crate::news::replace(data, NAME, &bytes)?;
+        FILE.write(data, &deferred)?;
         Ok(true)
     }
 }
 
 /// Call it before the node takes up a seat. Returns whether it has restored itself, and so must begin anew.
 pub(crate) fn restore_if_deferred(config: &Config, name: &str, news: &News) -> Result<bool> {
-    let path = data_folder(config, name)?.join(NAME);
-    let Ok(mut file) = fs::File::open(&path) else { return Ok(false) };
-    let outcome = message::read::<Deferred>(&mut file).and_then(|it| it.run(config, name, news));
-    fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+    let data = data_folder(config, name)?;
+    let outcome = match FILE.read(data)? {
+        Found::Absent => return Ok(false),
+        Found::Sound(deferred) => deferred.run(config, name, news),
+        Found::Damaged(why) => Err(why),
+    };
+    FILE.remove(data)?;
     Ok(outcome.unwrap_or_else(|why| {
         warn!(
             "this node cannot restore the seat that it has, and waits to copy its peers: {why:#}"
@@ -115,7 +114,7 @@ impl Deferred {
             accept_loss,
             is_same_cluster: false,
         }
-        .run()?;
+        .run(None)?;
         Ok(true)
     }
 

@@ -4,20 +4,20 @@
 //! puts that copy back. Otherwise other machines may have the restore's file, and only a later revision can displace it.
 //! So the node publishes one with its earlier `[backup]`, once it serves, and uploads nothing until then.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cluster::{Config, NO_STORE, News, Restoration, StoreId};
 use host::news::CALL_INTERVAL;
+use store::Changes;
 use tracing::warn;
 
 use super::restoration::{
     ask_each, forget_if_undone, hear_peers, order_time, publish_after, shard_peers,
 };
-use crate::news::{Desk, OwnFile, SAVED, replace};
+use crate::news::{Desk, OwnFile, SAVED};
 use crate::serve::SharedReplicas;
 
 /// A file in a shard's folder that has been set aside, and in the data folder from an undo until the node serves. It is
@@ -35,7 +35,7 @@ pub(crate) struct Earlier {
 
 impl Earlier {
     pub fn read(own: &OwnFile, name: &str) -> Option<Earlier> {
-        let news = match read(&own.data_folder(name).ok()?.join(NAME)).ok()?? {
+        let news = match fs::read(own.data_folder(name).ok()?.join(NAME)).ok()? {
             bytes if bytes.is_empty() => News::default(),
             bytes => OwnFile::decode_news(bytes).ok()?,
         };
@@ -48,58 +48,44 @@ impl Earlier {
     }
 }
 
-fn read(path: &Path) -> Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(why) if why.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", path.display())),
-    }
-}
-
-fn write(folder: &Path, name: &str, bytes: &[u8]) -> Result<()> {
-    replace(folder, name, bytes)
-        .with_context(|| format!("cannot write {}", folder.join(name).display()))
-}
-
-fn delete(path: &Path) -> Result<()> {
-    match fs::remove_file(path) {
-        Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
-        outcome => outcome.with_context(|| format!("cannot delete {}", path.display())),
-    }
-}
-
 /// Copies the node's news to the folder of a shard that is about to be set aside.
-pub(super) fn keep(data: &Path, shard: &Path) -> Result<()> {
-    write(shard, NAME, &read(&data.join(SAVED))?.unwrap_or_default())
+pub(super) fn keep(changes: &mut Changes, data: &Path, shard: &Path) -> io::Result<()> {
+    let news = changes.read(&data.join(SAVED[0]))?.unwrap_or_default();
+    changes.write(&shard.join(NAME), news);
+    Ok(())
 }
 
 /// Call it before the `earlier` folder takes the place of the `present` one. `is_unheard` says that the node has not run
 /// since its news were last replaced.
 pub(super) fn take_back(
+    changes: &mut Changes,
     data: &Path,
-    present: &Path,
-    earlier: &Path,
+    [present, earlier]: [&Path; 2],
     is_unheard: bool,
-) -> Result<()> {
-    let Some(kept) = read(&earlier.join(NAME))? else { return Ok(()) };
+) -> io::Result<()> {
+    let Some(kept) = changes.read(&earlier.join(NAME))? else { return Ok(()) };
     // If they are equal, the undo of another of the node's shards may have put them back.
-    if present.exists() && read(&data.join(SAVED))?.unwrap_or_default() != kept {
-        keep(data, present)?;
+    if present.exists() && changes.read(&data.join(SAVED[0]))?.unwrap_or_default() != kept {
+        keep(changes, data, present)?;
     }
-    write(data, NAME, &kept)?;
-    match is_unheard {
-        true if kept.is_empty() => delete(&data.join(SAVED))?,
-        true => write(data, SAVED, &kept)?,
-        false => {}
+    changes.write(&data.join(NAME), kept.clone());
+    for path in SAVED.map(|it| data.join(it)).iter().filter(|_| is_unheard) {
+        if kept.is_empty() { changes.remove(path) } else { changes.write(path, kept.clone()) }
     }
-    delete(&earlier.join(NAME))
+    changes.remove(&earlier.join(NAME));
+    Ok(())
 }
 
 pub(super) fn is_pending(data: &Path) -> bool {
     data.join(NAME).exists()
 }
 
-pub(super) fn forget(data: &Path) -> Result<()> {
-    delete(&data.join(NAME))
+pub(super) fn forget_with(changes: &mut Changes, data: &Path) {
+    changes.remove(&data.join(NAME));
+}
+
+fn forget(data: &Path) -> Result<()> {
+    crate::small_file::remove(&data.join(NAME))
 }
 
 pub(crate) fn publish_once_serving(

@@ -17,7 +17,7 @@ use host::news::CALL_INTERVAL;
 use order::Time;
 use tracing::{info, warn};
 
-use super::note::{Note, today};
+use super::note::{NOTE, Note, today};
 use super::plan::{Plan, numbered, with_store_of};
 use crate::news::Desk;
 use crate::news::message::{Ask, Condition};
@@ -56,7 +56,7 @@ fn store_in(file: &Edition) -> Option<StoreId> {
 /// A later restore of single shards would otherwise make the note count again.
 pub(super) fn forget_if_undone(folder: &Path) -> anyhow::Result<()> {
     let is_undone = matches!(Note::read(folder), Ok(Some(_))) && !is_pending(folder);
-    if is_undone { Note::remove(folder) } else { Ok(()) }
+    if is_undone { NOTE.remove(folder) } else { Ok(()) }
 }
 
 pub(crate) fn publish_once_serving(
@@ -94,7 +94,7 @@ pub(crate) fn publish_once_serving(
             }
         }
         let published = desk.publish_restoration(restored.nanos());
-        if let Err(why) = published.and_then(|()| Note::remove(&folder)) {
+        if let Err(why) = published.and_then(|()| NOTE.remove(&folder)) {
             warn!("the restore will be announced again at the next start: {why:#}");
         }
     };

@@ -1,22 +1,22 @@
 //! What backups and archives keep beside the data: the applied cluster file, who held each seat, and which store was in use.
 
-use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use archive::Machines;
 use bucket::Bucket;
-use cluster::{Config, Holder, Holders, News, StoreUrl};
+use cluster::{Config, Edition, Holder, Holders, News, StoreUrl};
 use prost::Message;
 
+use super::folder::{Companions, read_headers};
 use super::objects::Objects;
-use super::{Source, applied_file};
-use crate::transfer::message::{read, write};
+use super::{Archive, Source, applied_file};
+use crate::small_file::{SmallFile, encode};
+use crate::transfer::message::read;
 
-/// A file in a backup.
-const NAME: &str = "setting";
+/// Two files in a backup.
+const SETTING: SmallFile<Setting> = SmallFile::named("setting");
+pub(super) const APPLIED: SmallFile<Edition> = SmallFile::named(applied_file::NAME);
 /// A folder in an archive, with an object for each machine that has been given a seat.
 const HOLDERS: &str = "holders";
 
@@ -34,20 +34,14 @@ struct Setting {
 }
 
 impl Setting {
-    /// Release 0.2.0 and `recover` write none.
+    /// Release 0.2.0 writes none, and only a spare needs it.
     fn read(backup: &Path) -> Option<Setting> {
-        read(&mut fs::File::open(backup.join(NAME)).ok()?).ok()
+        SETTING.read(backup).ok()?.undamaged().ok()?
     }
 }
 
-fn frame(message: &impl Message) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    write(&mut bytes, message).expect("memory takes it");
-    bytes
-}
-
-/// Adds all this to the backup in `folder`.
-pub fn save_setting(config: &Config, news: &News, folder: &Path) -> Result<()> {
+/// Begins a backup in `folder` with all this.
+pub(super) fn save(config: &Config, news: &News, folder: &Path) -> Result<Companions> {
     let store = config.backup.to.as_ref().map(ToString::to_string);
     let setting = Setting {
         cluster: config.cluster.clone(),
@@ -55,45 +49,48 @@ pub fn save_setting(config: &Config, news: &News, folder: &Path) -> Result<()> {
         holders: config.holders(),
         machines: Machines::of(config),
     };
-    save(folder, NAME, &setting)?;
-    news.file.iter().try_for_each(|it| save(folder, applied_file::NAME, it))
+    SETTING.write(folder, &setting)?;
+    news.file.iter().try_for_each(|it| APPLIED.write(folder, it))?;
+    Ok(Companions { cluster: setting.cluster, applied: news.file.as_ref().map(|it| it.revision) })
 }
 
-fn save(folder: &Path, name: &str, message: &impl Message) -> Result<()> {
-    let (copy, draft) = (folder.join(name), folder.join(name).with_extension("draft"));
-    let save = || {
-        let mut out = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        out.write_all(&frame(message))?;
-        out.sync_all()?;
-        fs::rename(&draft, &copy)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    save().with_context(|| format!("cannot write {}", copy.display()))
+/// Fails if the source is a backup that was made with a later applied file than the `known` revision.
+pub(super) fn check_has_applied(source: &Source, cluster: &str, known: u32) -> Result<()> {
+    let Source::Folder(folder) = source else { return Ok(()) };
+    // Whoever needs the headers says why they cannot be read.
+    let listed =
+        read_headers(folder).unwrap_or_default().into_values().filter_map(|it| it.companions);
+    let needed = listed.filter(|it| it.cluster == cluster).filter_map(|it| it.applied).max();
+    let needed = needed.unwrap_or(0);
+    ensure!(
+        needed <= known,
+        "{source} was saved with revision {needed} of the cluster file, which has the users, but has \
+         no sound file `applied` with that. Copy that file there, or that revision to this host"
+    );
+    Ok(())
 }
 
 /// Puts the applied file and this machine's appointment in the archive.
 pub(super) fn put(bucket: &Bucket, cluster: &str, news: &News, own: Option<&Holder>) -> Result<()> {
-    let file = news.file.iter().map(|it| (applied_file::object_name(it), frame(it)));
-    let holder = own.map(|it| (format!("{HOLDERS}/{}", it.node.name), frame(it)));
+    let file = news.file.iter().map(|it| (applied_file::object_name(it), encode(it)));
+    let holder = own.map(|it| (format!("{HOLDERS}/{}", it.node.name), encode(it)));
     file.chain(holder)
         .try_for_each(|(name, bytes)| bucket.put(&format!("{cluster}/{name}"), bytes.into()))
 }
 
 /// The seat that the source says this machine was given. With every node stopped, nothing else can tell one that has lost
-/// its folder. If it is wrong, the machine starts as a spare and deletes the data. A free spare needs no source at all.
-pub fn former_seat(source: &Source, cluster: &str, name: &str) -> Option<Holder> {
+/// its folder. If it is wrong, the machine starts as a spare and deletes the data. It fails unless the source can tell.
+pub fn former_seat(source: &Source, cluster: &str, name: &str) -> Result<Option<Holder>> {
     match source {
-        Source::Folder(folder) => {
-            let setting = Setting::read(folder).filter(|it| it.cluster == cluster)?;
-            setting.holders.iter().find(|it| it.node.name == name).cloned()
+        Source::Folder(folder) if SETTING.read(folder)?.undamaged()?.is_none() => {
+            let headers = read_headers(folder).with_context(|| format!("cannot read {source}"))?;
+            let is_listed = headers.values().any(|it| it.companions.is_some());
+            ensure!(!is_listed, "{source} lacks its file `setting`");
         }
-        Source::Archive { access, .. } => {
-            let (bucket, object) = (access.open().ok()?, format!("{HOLDERS}/{name}"));
-            // The address may end with the cluster's name.
-            let bytes = bucket.get(&format!("{cluster}/{object}")).or_else(|_| bucket.get(&object));
-            read(&mut &bytes.ok()?[..]).ok()
-        }
+        Source::Folder(_) => {}
+        Source::Archive { access, .. } => _ = Archive::open(access)?.catalog(Some(cluster))?,
     }
+    Ok(holders(source, cluster)?.iter().find(|it| it.node.name == name).cloned())
 }
 
 /// Who held each seat that had changed hands, as far as the source knows.

@@ -46,7 +46,7 @@ pub(crate) fn follow_host_file(data: &Path, own: &Config, in_force: &Config) {
         if last.is_some() && own.backup.to == in_force.backup.to {
             create_archive_folder(own)?;
         }
-        anyhow::Ok(crate::news::replace(data, LAST_STORE, store.as_bytes())?)
+        crate::small_file::write_bytes(&data.join(LAST_STORE), store.as_bytes())
     };
     // A node runs without its store, and `status` says what is wrong with that.
     follow().unwrap_or_else(|why| warn!("cannot prepare the archive: {why:#}"));

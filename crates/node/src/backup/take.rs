@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
-use cluster::{Config, ShardId, SlotSet};
+use cluster::{ShardId, SlotSet};
 use order::Time;
 use replica::Layout;
 
 use super::folder::{Header, write_folder, write_shard};
 use super::running::Running;
+use super::setting;
+use crate::news::inquire;
 use crate::transfer::message::{self, Ask};
 
 pub struct Backup {
@@ -22,17 +24,19 @@ pub struct Backup {
 }
 
 /// Saves every running shard into the new folder `to`, from the replicas nearest to node `name`, whose
-/// certificate it uses.
-pub fn take(config: &Config, name: &str, to: &Path) -> Result<Backup> {
+/// certificate it uses. `path` is that of the cluster file.
+pub fn take(path: &Path, name: &str, to: &Path) -> Result<Backup> {
+    let (config, news) = &inquire(path, name)?;
     let shards = Vec::from_iter(config.shard_ids());
     let save = |folder: &Path| {
+        let companions = setting::save(config, news, folder)?;
         let running = Running::find(config, name, &shards)?;
         let shards = running.shards();
         let calendar = running.calendar()?;
         let moment = running.pick_moment()?;
         let time = moment.time;
         let saved = running.at(&moment, Ask::StateAt, |shard, claims, input| {
-            let header = Header::new(shard, &shards, time, calendar, claims.clone());
+            let header = Header::new(shard, &shards, time, calendar, claims.clone(), &companions);
             Ok((write_shard(folder, &header, || message::read_piece(input))?, claims))
         })?;
         let bytes = saved.values().map(|(bytes, _)| bytes).sum();

@@ -30,6 +30,6 @@ pub use host_edits::undone_by_first;
 pub use inquiry::{inquire, locate_for, pass_on_own_file};
 pub use locate::locate;
 pub(crate) use locate::locate_from;
-pub(crate) use own_file::{OwnFile, SAVED, has_saved_news, replace};
-pub use own_file::{last_applied, last_in_force};
+pub(crate) use own_file::{OwnFile, SAVED, has_saved_news};
+pub use own_file::{knows_own_seat, last_applied, last_in_force};
 pub use relay::{NotAnAdmin, PIECE_BYTES, Relay};

@@ -8,7 +8,7 @@ use cluster::Config;
 use tracing::warn;
 
 use super::OwnFile;
-use super::own_file::replace;
+use crate::small_file::write_bytes;
 
 /// Its name in the data folder.
 const NAME: &str = "original";
@@ -27,8 +27,8 @@ fn read(folder: &Path) -> Option<String> {
 pub fn keep(folder: &Path, own: &OwnFile) {
     let kept = read(folder).and_then(|it| Config::parse(&it).ok());
     if kept.is_none_or(|it| it.revision != own.config.revision)
-        && let Err(why) = replace(folder, NAME, own.text.as_bytes())
+        && let Err(why) = write_bytes(&folder.join(NAME), own.text.as_bytes())
     {
-        warn!("cannot write {}: {why}", folder.join(NAME).display());
+        warn!("{why:#}");
     }
 }

@@ -1,22 +1,25 @@
 //! A machine's own cluster file, and the news that it has saved. Together they give the file in force.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cluster::{Config, Edition, Joined, News, Spare};
 use prost::Message;
-use store::{Disk, FolderError, RealDisk};
+use store::{Changes, Folder, FolderError};
 use tracing::warn;
 
 use crate::passwords::check_hashes;
-use crate::transfer::message::{read, write};
+use crate::small_file::{self, Found, SmallFile, decode, encode};
 
-/// Its name in the data folder.
-pub(crate) const SAVED: &str = "news";
+/// The names of the saved news in the data folder. Release 0.2 writes only the first, so the second may be older.
+pub(crate) const SAVED: [&str; 2] = ["news", "news.copy"];
+const NEWS: SmallFile<Saved> = SmallFile::named(SAVED[0]);
+const COPY: SmallFile<Saved> = SmallFile::named(SAVED[1]);
 /// A copy of [`News::restored_seats`], which release 0.2.0 leaves out whenever it saves the news.
-const RESTORED_SEATS: &str = "restored-seats";
+const RESTORED_SEATS: SmallFile<News> = SmallFile::named("restored-seats");
+/// An empty file. The news has been lost, and what has been saved since may be that of a machine which is behind.
+const UNSURE: &str = "unsure-of-users";
 const JOINED: &str = "joined";
 
 #[derive(Clone)]
@@ -65,32 +68,13 @@ pub(super) fn unapplied_edition(text: &str, config: &Config, news: &News) -> Opt
     })
 }
 
+/// Whether the machine's data folder would show it if it had taken a seat.
+pub fn knows_own_seat(config: &Config, name: &str) -> bool {
+    config.listed(name).is_some_and(|it| has_saved_news(it.1))
+}
+
 pub(crate) fn has_saved_news(folder: &Path) -> bool {
-    folder.join(SAVED).exists()
-}
-
-/// Zeros would pass for an empty message, checksum and all.
-fn decode<M: Message + Default>(file: std::io::Result<Vec<u8>>) -> Result<M> {
-    let bytes = file?;
-    ensure!(!bytes.starts_with(&[0; 8]), "it begins with zeros");
-    read(&mut &bytes[..])
-}
-
-fn save(folder: &Path, name: &str, message: &impl Message) -> Result<()> {
-    let mut bytes = Vec::new();
-    write(&mut bytes, message)?;
-    replace(folder, name, &bytes)
-        .with_context(|| format!("cannot write {}", folder.join(name).display()))
-}
-
-/// A crash leaves the old file or the new one.
-pub(crate) fn replace(folder: &Path, name: &str, bytes: &[u8]) -> std::io::Result<()> {
-    let (disk, draft) = (RealDisk::new(folder)?, format!("{name}.draft"));
-    let mut file = disk.create(&draft)?;
-    file.write_at(0, bytes)?;
-    file.sync()?;
-    disk.rename(&draft, name)?;
-    disk.sync_folder()
+    NEWS.path(folder).exists()
 }
 
 impl OwnFile {
@@ -103,7 +87,7 @@ impl OwnFile {
         let mut config = Config::parse_at(&text, path)?;
         check_hashes(&config.users)?;
         let beside = path.with_extension(JOINED);
-        let joined = beside.exists().then(|| decode::<Joined>(fs::read(&beside)));
+        let joined = beside.exists().then(|| decode::<Joined>(&fs::read(&beside)?));
         let joined =
             joined.transpose().with_context(|| format!("cannot read {}", beside.display()))?;
         if let Some(it) = joined.as_ref().filter(|it| config.listed(&it.node.name).is_none()) {
@@ -113,9 +97,7 @@ impl OwnFile {
     }
 
     pub fn save_joined(path: &Path, joined: &Joined) -> Result<()> {
-        let mut file = fs::File::create(path.with_extension(JOINED))?;
-        write(&mut file, joined)?;
-        Ok(file.sync_all()?)
+        small_file::write_bytes(&path.with_extension(JOINED), &encode(joined))
     }
 
     /// The text of the file in force, and its settings with the present holders. A subcommand has no `name`.
@@ -166,46 +148,88 @@ impl OwnFile {
 
     /// Reads a copy of the file that [`OwnFile::save_news`] wrote.
     pub fn decode_news(bytes: Vec<u8>) -> Result<News> {
-        Ok(decode::<Saved>(Ok(bytes))?.news)
+        Ok(decode::<Saved>(&bytes)?.news)
     }
 
-    /// A damaged file counts as none, since any other machine has the same.
+    /// A damaged file gives way to its copy, or counts as none. See [`OwnFile::is_unsure`].
     fn read_saved(&self, name: &str) -> Result<News> {
         let folder = self.data_folder(name)?;
-        let path = folder.join(SAVED);
-        let bytes = match fs::read(&path) {
-            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                return Ok(News::default());
-            }
-            Err(it) if it.kind() == ErrorKind::PermissionDenied => {
-                return Err(it).context(format!("cannot read {}", path.display()));
-            }
-            bytes => bytes,
+        Folder::finish_changes(folder).with_context(|| {
+            format!("cannot finish the restore or the undo that was begun in {}", folder.display())
+        })?;
+        let mut saved = NEWS.read(folder)?;
+        if let Found::Damaged(why) = &saved {
+            warn!("{why:#}");
+            saved = COPY.read(folder)?;
+        }
+        let Found::Sound(Saved { cluster: found, mut news }) = saved else {
+            return Ok(News::default());
         };
-        let saved = decode::<Saved>(bytes)
-            .inspect_err(|why| warn!("{} is damaged, and is ignored: {why}", path.display()));
-        let Ok(Saved { cluster: found, mut news }) = saved else { return Ok(News::default()) };
         if found != self.config.cluster {
             let error = FolderError::OtherCluster { found, wanted: self.config.cluster.clone() };
             return Err(error).context(format!("cannot use the data folder {}", folder.display()));
         }
         if news.restored_seats.is_empty()
-            && let Ok(copy) = decode::<News>(fs::read(folder.join(RESTORED_SEATS)))
+            && let Found::Sound(copy) = RESTORED_SEATS.read(folder)?
         {
             news.restored_seats = copy.restored_seats;
         }
         Ok(news)
     }
 
-    pub fn save_news(&self, name: &str, news: &News) -> Result<()> {
-        let folder = self.data_folder(name)?;
-        save(folder, SAVED, &Saved { cluster: self.config.cluster.clone(), news: news.clone() })?;
-        if news.restored_seats.is_empty() {
-            return Ok(());
+    /// Whether the node may have lost an applied file, and with it the removal of some user. If so, this stays true until
+    /// [`OwnFile::end_doubt`]. It fails if the node has lost one, and has no peer to tell it.
+    pub fn is_unsure(&self, name: &str) -> Result<bool> {
+        let (folder, news) = (self.data_folder(name)?, self.read_news(name)?);
+        let config = self.in_force(Some(name), &news).map_or(self.config.clone(), |it| it.1);
+        let last = Folder::revision_at(folder, &config.cluster, name).unwrap_or(0);
+        let is_damaged = matches!(NEWS.read(folder)?, Found::Damaged(_));
+        ensure!(
+            !is_damaged || last <= config.revision || config.node_ids().count() > 1,
+            "{} is damaged, and had revision {last} of the cluster file, with its users. Copy that \
+             revision to {}",
+            NEWS.path(folder).display(),
+            self.path.display()
+        );
+        if is_damaged || last > config.revision {
+            // A disk that refuses this takes no new news either.
+            _ = small_file::write_bytes(&folder.join(UNSURE), &[]);
+            return Ok(true);
         }
+        Ok(folder.join(UNSURE).try_exists()?)
+    }
+
+    /// Call it once the news of enough peers has been saved.
+    pub fn end_doubt(&self, name: &str) -> Result<()> {
+        small_file::remove(&self.data_folder(name)?.join(UNSURE))
+    }
+
+    pub fn save_news(&self, name: &str, news: &News) -> Result<()> {
+        let files = self.files_of(name, news)?;
+        files.iter().try_for_each(|(path, bytes)| small_file::write_bytes(path, bytes))
+    }
+
+    pub fn save_news_with(&self, changes: &mut Changes, name: &str, news: &News) -> Result<()> {
+        self.files_of(name, news)?
+            .into_iter()
+            .for_each(|(path, bytes)| changes.write(&path, bytes));
+        Ok(())
+    }
+
+    /// In the order in which they must be written.
+    fn files_of(&self, name: &str, news: &News) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+        let (folder, mut files) = (self.data_folder(name)?, Vec::new());
+        if matches!(NEWS.read(folder)?, Found::Damaged(_)) {
+            files.push((folder.join(UNSURE), Vec::new()));
+        }
+        let saved = encode(&Saved { cluster: self.config.cluster.clone(), news: news.clone() });
+        files.extend([(NEWS.path(folder), saved.clone()), (COPY.path(folder), saved)]);
         // It goes last, or a crash could leave it beside the holders that it has voided.
-        let restored_seats = news.restored_seats.clone();
-        save(folder, RESTORED_SEATS, &News { restored_seats, ..News::default() })
+        if !news.restored_seats.is_empty() {
+            let copy = News { restored_seats: news.restored_seats.clone(), ..News::default() };
+            files.push((RESTORED_SEATS.path(folder), encode(&copy)));
+        }
+        Ok(files)
     }
 
     pub fn data_folder(&self, name: &str) -> Result<&Path> {
@@ -229,7 +253,7 @@ mod tests {
         own.save_news("a", &restored).unwrap();
         let holder = Holder::new(NodeId(0), 1, own.config.contacts().remove(0));
         let news = News { holders: (&holder).into(), ..News::default() };
-        save(site.path(), SAVED, &Saved { cluster: "c".into(), news }).unwrap();
+        NEWS.write(site.path(), &Saved { cluster: "c".into(), news }).unwrap();
         let mut read = own.read_news("a").unwrap();
         read.merge(&restored);
         assert_eq!(read.holders.get(NodeId(0)), Some(&holder));

@@ -35,6 +35,8 @@ struct Words {
 }
 
 const WORDS_BYTES: usize = size_of::<Words>();
+/// A shard that ran a million scripts a second would make fewer in a century.
+const CALLS_MAX: u64 = 1 << 52;
 
 #[derive(Debug)]
 pub struct Note {
@@ -51,9 +53,10 @@ pub struct Running {
 }
 
 impl Note {
+    /// A file that is damaged begins anew. That shows nothing, so every stop must then be vouched for.
     pub fn open(path: &Path) -> io::Result<Note> {
-        match fs::metadata(path) {
-            Ok(found) if found.len() >= WORDS_BYTES as u64 => {}
+        match fs::read(path) {
+            Ok(found) if is_sound(&found) => {}
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
             _ => create(path)?.write_all(&[0; WORDS_BYTES])?,
         }
@@ -95,12 +98,7 @@ impl Note {
     }
 
     pub fn stops(&self) -> io::Result<Vec<ScriptCall>> {
-        let bytes = fs::read(&self.path)?;
-        let pairs = bytes[WORDS_BYTES..].as_chunks::<8>().0.as_chunks::<2>().0;
-        // A file system's repair may pad the file with zeros.
-        let calls =
-            pairs.iter().map(|pair| pair.map(u64::from_le_bytes)).filter(|it| *it != [0; 2]);
-        Ok(calls.map(|[number, nanos]| ScriptCall { number, nanos }).collect())
+        Ok(stops_in(&fs::read(&self.path)?))
     }
 
     /// Replaces the stops, atomically and durably.
@@ -108,12 +106,7 @@ impl Note {
         let mut bytes = fs::read(&self.path)?;
         bytes.truncate(WORDS_BYTES);
         bytes.extend(stops.iter().flat_map(|it| [it.number, it.nanos]).flat_map(u64::to_le_bytes));
-        let draft = self.path.with_extension("new");
-        let mut file = create(&draft)?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        fs::rename(draft, &self.path)?;
-        File::open(self.path.parent().expect("it is in a shard's folder"))?.sync_all()?;
+        store::replace_file(&self.path, &bytes)?;
         Note::open(&self.path)
     }
 
@@ -161,6 +154,20 @@ impl Note {
         // the lock on the data folder keeps other processes away.
         unsafe { &*self.map.as_ptr().cast() }
     }
+}
+
+fn stops_in(file: &[u8]) -> Vec<ScriptCall> {
+    let pairs = file[WORDS_BYTES..].as_chunks::<8>().0.as_chunks::<2>().0;
+    // A file system's repair may pad the file with zeros.
+    let calls = pairs.iter().map(|pair| pair.map(u64::from_le_bytes)).filter(|it| *it != [0; 2]);
+    calls.map(|[number, nanos]| ScriptCall { number, nanos }).collect()
+}
+
+/// The words change with every script, and release 0.2 reads all that follows them as stops. So the file can have no
+/// checksum. But a stop counts calls or names an envelope, and noise does neither.
+fn is_sound(file: &[u8]) -> bool {
+    let is_stop = |it: &ScriptCall| it.is_envelope() || it.number < CALLS_MAX;
+    file.len() >= WORDS_BYTES && stops_in(file).iter().all(is_stop)
 }
 
 fn create(path: &Path) -> io::Result<File> {

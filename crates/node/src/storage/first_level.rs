@@ -3,14 +3,15 @@
 //! With it a new cluster has every fix of its release, and no cluster file can raise a shard that exists.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use cluster::ShardId;
+use tracing::warn;
 
 use super::DataFolder;
-use crate::Level;
+use crate::{Level, small_file};
 
 fn path(folder: &DataFolder, shard: ShardId) -> PathBuf {
     folder.files.shard_path(shard.0).join("first-level")
@@ -24,10 +25,7 @@ pub(super) fn record(folder: &DataFolder, shard: ShardId) -> Result<()> {
     } else {
         config.least_level.map_or(Level::LOWEST_SERVED, Level)
     };
-    let path = path(folder, shard);
-    fs::File::create(&path)
-        .and_then(|mut file| write!(file, "{level}").and_then(|()| file.sync_all()))
-        .with_context(|| format!("cannot write {}", path.display()))
+    small_file::write_bytes(&path(folder, shard), level.to_string().as_bytes())
 }
 
 pub(crate) struct FirstLevel {
@@ -36,21 +34,26 @@ pub(crate) struct FirstLevel {
 }
 
 impl FirstLevel {
+    /// Release 0.2 reads only the bare number, so there is no checksum. A file that has no level of this release is
+    /// deleted. The shard then begins at a lower level, until `waybill upgrade --finish`.
     pub fn read(folder: &DataFolder, shard: ShardId) -> Result<Option<FirstLevel>> {
         let path = path(folder, shard);
-        let context = || format!("cannot read {}", path.display());
-        let level = match fs::read_to_string(&path) {
+        let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => text.with_context(context)?.parse().map(Level).with_context(context)?,
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        Ok(Some(FirstLevel { level, path }))
+        let level = String::from_utf8_lossy(&bytes).parse().ok().map(Level);
+        match level.filter(|it| (Level::LOWEST_SERVED..=Level::OF_THIS_BUILD).contains(it)) {
+            Some(level) => Ok(Some(FirstLevel { level, path })),
+            None => {
+                warn!("{} has no level of this release, and is deleted", path.display());
+                small_file::remove(&path).map(|()| None)
+            }
+        }
     }
 
     /// If it stayed, a shard that began beside an earlier release would later finish its upgrade by itself.
     pub fn remove(self) -> Result<()> {
-        match fs::remove_file(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            other => other.with_context(|| format!("cannot remove {}", self.path.display())),
-        }
+        small_file::remove(&self.path)
     }
 }

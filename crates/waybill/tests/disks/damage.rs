@@ -272,3 +272,23 @@ fn a_folder_that_is_in_use_or_someone_elses_or_newer_is_refused() {
     fs::write(identity, newer).unwrap();
     is_refused(waybill("node", &config, "eu-0", ""), &format!("has format {}", store::FORMAT + 1));
 }
+
+/// Only the identities are spared, since each is the other's copy.
+#[test]
+fn a_node_serves_again_whichever_small_file_is_emptied_zeroed_or_filled_with_noise() {
+    let cluster = start(1, "");
+    fill(&cluster, "eu", 0..10);
+    let data = cluster.data_dir("eu-0");
+    let of_node = "news news.copy restored-seats restored deferred-restore earlier-news last-store \
+        original own-archive unlisted-jobs";
+    let of_shard = "first-level scripts envelopes restored verdicts".split(' ');
+    let names = of_node.split_whitespace().map(|it| data.join(it));
+    let paths = Vec::from_iter(names.chain(of_shard.map(|it| data.join("shard-0").join(it))));
+    let noise = Vec::from_iter((0..200u32).map(|it| (it.wrapping_mul(2_654_435_761) >> 13) as u8));
+    for bytes in [Vec::new(), vec![0; 200], noise] {
+        cluster.kill("eu-0").unwrap();
+        paths.iter().for_each(|it| fs::write(it, &bytes).unwrap());
+        start_again(&cluster, "eu-0");
+        assert_has(&mut cluster.client("eu-0"), 0..10);
+    }
+}

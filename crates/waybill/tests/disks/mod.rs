@@ -8,6 +8,7 @@ mod catch_up;
 mod damage;
 mod formats;
 mod foundings;
+mod interrupted;
 mod loading;
 mod owners;
 mod regrouping;

@@ -142,7 +142,18 @@ pub struct Lone {
 
 impl Lone {
     pub fn new() -> Lone {
-        let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+        Lone::on(free_ports(1).unwrap())
+    }
+
+    /// Another host with the same file. The two cannot run at once.
+    pub fn twin(&self) -> Lone {
+        let twin = Lone::on(self.port);
+        fs::copy(&self.config, &twin.config).unwrap();
+        twin
+    }
+
+    fn on(port: u16) -> Lone {
+        let folder = TempDir::new().unwrap();
         let (config, data) = (folder.path().join("cluster.toml"), folder.path().join("data"));
         let addresses = format!("client = '127.0.0.1:{port}'\npeer = '127.0.0.1:{}'", port + 1);
         let node = "name = 'dev'\nregion = 'here'\ndata = 'data'\nshards = [0]";

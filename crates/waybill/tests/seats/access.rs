@@ -74,6 +74,53 @@ fn a_node_with_an_empty_disk_takes_no_login_until_it_has_the_file_in_force() {
 }
 
 #[test]
+fn a_node_that_has_lost_its_news_takes_no_login_until_it_has_heard_its_peers() {
+    let (cluster, operator) = guarded();
+    operator.replace("'former'", "'later'").runs("apply", 0, "Revision 2");
+    let [news, copy] = ["news", "news.copy"].map(|it| cluster.data_dir("eu-0").join(it));
+    let flip_a_bit = |path| {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[20] ^= 1;
+        fs::write(path, bytes).unwrap();
+    };
+    let losses: [&dyn Fn(); 3] =
+        [&|| flip_a_bit(&news), &|| [&news, &copy].into_iter().for_each(flip_a_bit), &|| {
+            fs::remove_file(&news).unwrap()
+        }];
+    for lose in losses {
+        cluster.kill("all").unwrap();
+        lose();
+        for _ in 0..2 {
+            cluster.kill("eu-0").unwrap();
+            cluster.start("eu-0").unwrap();
+            assert_eq!(log_in(&cluster, "former"), "TRYAGAIN");
+        }
+        cluster.start("all").unwrap();
+        let verdict = || Some(log_in(&cluster, "former")).filter(|it| it != "TRYAGAIN");
+        assert_eq!(eventually("a verdict", verdict), "WRONGPASS");
+    }
+    cluster.kill("all").unwrap();
+    cluster.start("eu-0").unwrap();
+    assert_eq!(log_in(&cluster, "later"), "OK");
+}
+
+#[test]
+fn a_spare_that_cannot_read_its_source_is_not_told_that_it_needs_no_data() {
+    let cluster = start(1, 1, NEVER);
+    succeeds(&cluster, "backup --name eu-0 --to whole");
+    cluster.kill("all").unwrap();
+    cluster.wipe("eu-spare-0").unwrap();
+    fs::create_dir(cluster.dir().join("unmounted")).unwrap();
+    let restore = |from| waybill(&cluster, &format!("restore --name eu-spare-0 --from {from}"));
+    fs::rename(cluster.dir().join("whole/setting"), cluster.dir().join("setting")).unwrap();
+    for source in ["unmounted --at 2027-01-08T17:44:41Z", "unmounted", "missing", "whole"] {
+        assert!(matches!(restore(source), (1, said) if said.contains("cannot tell")), "{source}");
+    }
+    fs::rename(cluster.dir().join("setting"), cluster.dir().join("whole/setting")).unwrap();
+    assert!(matches!(restore("whole"), (0, said) if said.contains("needs no data")));
+}
+
+#[test]
 fn an_emptied_node_whose_own_file_has_no_users_does_nothing_for_strangers() {
     let cluster = start(1, 0, NEVER);
     let hash = node::hash_password(PASSWORD.as_bytes()).unwrap();
