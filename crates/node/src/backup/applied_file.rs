@@ -282,6 +282,15 @@ pub(super) fn check_unused(config: &Config) -> Result<()> {
     Ok(())
 }
 
+/// The machines in the last applied file that the cluster's own store has, if it has any.
+pub(super) fn applied_machines(config: &Config) -> Result<Machines> {
+    let Some(access) = Access::of(&config.backup) else { return Ok(Machines::default()) };
+    let source = Source::Archive { access, date: Default::default(), cluster: None };
+    let applied =
+        latest(&source, &config.cluster)?.map(|it| Config::parse(&it.text)).transpose()?;
+    Ok(applied.as_ref().map(Machines::of).unwrap_or_default())
+}
+
 /// A new cluster on other machines may have been given the same name.
 fn continues(later: &Config, present: &Config) -> bool {
     let is_kept =

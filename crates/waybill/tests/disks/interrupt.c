@@ -28,6 +28,8 @@ static int is_interrupted(void) {
 WRAP(int, rename, (const char *from, const char *to), (from, to))
 WRAP(int, unlink, (const char *path), (path))
 WRAP(int, unlinkat, (int folder, const char *path, int flags), (folder, path, flags))
-WRAP(int, fsync, (int file), (file))
-WRAP(int, fdatasync, (int file), (file))
 WRAP(ssize_t, pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at))
+
+/* No kill can tell whether a sync was made, and the tests would wait for tens of thousands. */
+int fsync(int file) { return is_interrupted() ? -1 : 0; }
+int fdatasync(int file) { return is_interrupted() ? -1 : 0; }

@@ -3,6 +3,7 @@
 //! Each must leave what was there before or all of its work, exit with 0 only for the latter, and finish when it is run again.
 
 use std::fs;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -20,6 +21,28 @@ const LATEST: State = (30, 1);
 struct Site {
     lone: Lone,
     library: PathBuf,
+}
+
+/// Its subcommands run with `interrupt.c`.
+struct Host<'a> {
+    lone: Lone,
+    library: &'a Path,
+}
+
+impl Host<'_> {
+    fn waybill(&self, subcommand: &str, rest: &str) -> Command {
+        let mut command = self.lone.waybill(subcommand, rest);
+        command.env("LD_PRELOAD", self.library).env("INTERRUPT_AT", "-1");
+        command
+    }
+}
+
+impl Deref for Host<'_> {
+    type Target = Lone;
+
+    fn deref(&self) -> &Lone {
+        &self.lone
+    }
 }
 
 impl Site {
@@ -55,10 +78,10 @@ impl Site {
     }
 
     /// Another host with the same file, and with a copy of this data folder.
-    fn host(&self, data: Option<&Path>) -> Lone {
+    fn host(&self, data: Option<&Path>) -> Host<'_> {
         let host = self.lone.twin();
         data.filter(|it| it.exists()).inspect(|it| copy_folder(it, &host.data));
-        host
+        Host { lone: host, library: &self.library }
     }
 
     /// What a node would start with. Looking may finish an interrupted command, so it takes a copy.
@@ -84,7 +107,7 @@ impl Site {
             let was_reached = |at: &usize| {
                 let mut is_reached = false;
                 case(&mut |mut command| {
-                    command.env("LD_PRELOAD", &self.library).env("INTERRUPT_WITH", with);
+                    command.env("INTERRUPT_WITH", with);
                     let output = command.env("INTERRUPT_AT", at.to_string()).output().unwrap();
                     let said = String::from_utf8_lossy(&output.stderr);
                     eprintln!("{with} at {at}: {}, {said}", output.status);

@@ -142,12 +142,40 @@ fn an_archive_that_cannot_be_read_is_not_taken_for_an_unused_one() {
     let next = site_for_copy(&real, 0, &table(store.path()));
     succeeds(&next, &format!("plan-restore {from} --archive file --to plan"));
     let restore = format!("restore --name eu-0 {from} --plan plan");
-    std::os::unix::fs::symlink("loop", own.join("loop")).unwrap();
-    hosts_file(&next).runs(&restore, 1, "cannot be read");
+    std::os::unix::fs::symlink("loop", own.join("shard-0/loop")).unwrap();
+    assert!(matches!(waybill(&next, &restore), (1, said) if said.contains("cannot be read")));
 
     std::os::unix::fs::symlink("loop", own.join("machines/loop")).unwrap();
     succeeds(&next, &restore);
-    assert!(!next.data_dir("eu-0").join("own-archive").exists());
+    let note = fs::read_to_string(next.data_dir("eu-0").join("own-archive")).unwrap();
+    assert!(note.starts_with("not "), "{note}");
+}
+
+#[test]
+fn a_copy_keeps_out_of_an_archive_that_lists_no_machines_as_that_of_release_0_2() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    Operator::named(&real, "own").set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let (from, own) = (
+        format!("--from {}/whole", real.dir().display()),
+        store.path().join(config(&real).cluster),
+    );
+    let is_applied =
+        |it: &PathBuf| it.starts_with(own.join("applied")) && !it.to_string_lossy().contains('#');
+    eventually("its applied file", || objects(&own).iter().any(is_applied).then_some(()));
+    real.kill("all").unwrap();
+    _ = fs::remove_dir_all(own.join("machines"));
+    let (copy, before) = (site_for_copy(&real, 0, &table(store.path())), objects(store.path()));
+    let printed = restore_all(&copy, &from);
+    assert!(printed.contains("NOTHING WILL BE ARCHIVED"), "{printed}");
+    copy.start("all").unwrap();
+    await_reply(&copy, "eu-0", &["SET", "whose", "copy"]);
+    await_finding(&copy, "may be the archive of another cluster");
+    assert_eq!(objects(store.path()), before);
+
+    fs::remove_file(copy.data_dir("eu-0").join("own-archive")).unwrap();
+    await_archive(&copy, store.path());
 }
 
 #[test]
