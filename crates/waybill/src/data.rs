@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use cluster::{Config, ShardId};
+use cluster::{Config, ShardId, SlotSet};
 use node::backup;
 use node::news::locate_for;
 
@@ -156,12 +156,16 @@ impl Command {
             Command::Restore(restore) => restore.run()?,
             Command::UndoRestore { node: Node { config, name }, id, shard, to } => {
                 let undo = to.map_or(backup::Undo::Restore { only: shard, id }, backup::Undo::To);
-                for undone in undo.run(&config, &name)? {
-                    print_undone(undone);
-                }
+                let all = undo.run(&config, &name)?;
+                all.iter().for_each(print_undone);
                 println!(
                     "Start the nodes once all that were restored have been put back. Then run \
                      `waybill status`, which names any slots that moved in between."
+                );
+                ensure!(
+                    all.iter().all(|it| it.doubted_keys.is_empty() && it.doubted_slots.is_empty()),
+                    "the data is back, but requests across shards may be torn. Check the keys above \
+                     once the shard serves"
                 );
             }
             Command::Recover { node: Node { config, name }, shard, to } => {
@@ -221,7 +225,8 @@ pub fn is_spare(config: &Config, name: &str) -> Result<bool> {
     Ok(is_spare)
 }
 
-fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undone) {
+fn print_undone(undone: &backup::Undone) {
+    let backup::Undone { shard, from, set_aside, guessed, doubted_keys, doubted_slots } = undone;
     match from {
         Some(from) if from.contains("undone") => println!("Shard {shard} is back on {from}."),
         Some(from) => {
@@ -238,6 +243,26 @@ fn print_undone(backup::Undone { shard, from, set_aside, guessed }: backup::Undo
              data. If one is gone for good, run this again, with that id as --id."
         );
     }
+    print_keys(
+        "THESE KEYS MAY LACK their part of a request that took effect in another shard:",
+        doubted_keys,
+    );
+    if !doubted_slots.is_empty() {
+        println!(
+            "The same goes for keys in these slots, whose shards did not answer when the data was \
+             set aside: {}",
+            SlotSet::from_iter(doubted_slots.iter().map(|&it| it as u16..it as u16 + 1))
+        );
+    }
+}
+
+fn print_keys(heading: &str, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    for (number, key) in keys.into_iter().enumerate() {
+        if number == 0 {
+            println!("{heading}");
+        }
+        println!("  {}", key.as_ref().escape_ascii());
+    }
 }
 
 fn print_losses(name: &str, shard: ShardId, recovery: &backup::Recovery) {
@@ -245,6 +270,10 @@ fn print_losses(name: &str, shard: ShardId, recovery: &backup::Recovery) {
     for (node, time) in &recovery.last_heard {
         println!("  by {node} after {}", date(time.nanos()));
     }
+    print_keys(
+        "These keys awaited another shard's verdict on a request, and may lack their part of it:",
+        &recovery.held_keys,
+    );
     println!(
         "
 If any were:

@@ -35,7 +35,7 @@ pub fn take(path: &Path, name: &str, to: &Path) -> Result<Backup> {
         let calendar = running.calendar()?;
         let moment = running.pick_moment()?;
         let time = moment.time;
-        let saved = running.at(&moment, Ask::StateAt, |shard, claims, input| {
+        let saved = running.at(&moment, Ask::StateAt, |shard, claims, _, input| {
             let header = Header::new(shard, &shards, time, calendar, claims.clone(), &companions);
             Ok((write_shard(folder, &header, || message::read_piece(input))?, claims))
         })?;

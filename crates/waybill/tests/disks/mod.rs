@@ -15,3 +15,4 @@ mod regrouping;
 pub mod rig;
 mod shares;
 mod upgrade;
+mod verdicts;

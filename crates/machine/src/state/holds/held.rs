@@ -67,6 +67,10 @@ impl Held {
         self.members[0].since
     }
 
+    pub fn has_member(&self, id: AttemptId) -> bool {
+        self.members.iter().any(|it| it.id == id)
+    }
+
     /// The request whose intent holds it, if one does.
     pub fn intended_by(&self) -> Option<AttemptId> {
         self.is_intent.then(|| self.members[0].id)

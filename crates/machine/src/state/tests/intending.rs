@@ -6,6 +6,7 @@ use wire::intents::{Pact, Part, PartId, Promise, Role, Ruling, Settle};
 
 use super::*;
 use crate::Rule;
+use crate::state::KeptVerdicts;
 
 const QUEUE: &str = "{q}";
 
@@ -388,4 +389,47 @@ fn a_backup_is_completed_by_its_own_pledges() {
         assert_eq!(rig.run("exists h"), Reply::Integer(is_decided.into()));
         assert_eq!(rig.run("xlen {q}taken"), Reply::Integer((!is_decided).into()));
     }
+}
+
+/// The hash's shard and the queue's, each with its pledge and its intent for one booking.
+fn booking_in_two_shards() -> [Rig; 2] {
+    let of_hash = SlotSet::from(slot_of(b"h")..slot_of(b"h") + 1);
+    let [mut hash, mut queue] =
+        [of_hash.clone(), SlotSet::all().difference(&of_hash)].map(|slots| Rig {
+            state: State::new(slots.clone(), Keyspace::new(slots), Tables::default()),
+            ..Rig::new()
+        });
+    let done = lease(&mut queue);
+    hash.time = queue.time;
+    hash.run_op(part(1, "h", multi(["set h booked"])));
+    queue.time = hash.time;
+    queue.run_op(part(1, QUEUE, multi([&done[..]])));
+    [hash, queue]
+}
+
+#[test]
+fn an_intent_that_is_put_back_ends_as_the_other_shards_has() {
+    for is_settled in [true, false] {
+        let [mut hash, mut queue] = booking_in_two_shards();
+        if is_settled {
+            settle(&mut queue, id_of(1, QUEUE), true);
+        }
+        let kept =
+            KeptVerdicts::new(vec![queue.state.tables.holds.copy_for_others()], SlotSet::default());
+        hash.time = queue.time;
+        for (step, _) in kept.open().steps(&hash.state) {
+            assert_eq!(hash.run_op(Op::Across(step.into())), Reply::OK);
+        }
+        assert_eq!(hash.read("exists h"), Reply::Integer(is_settled.into()));
+        assert_eq!(kept.doubts(&hash.state.tables).keys.is_empty(), is_settled);
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_the_other_shard_keeps_its_intent() {
+    let [mut hash, _] = booking_in_two_shards();
+    let State { keyspace, tables, .. } = &mut hash.state;
+    tables.complete_intents(keyspace, &SlotSet::all(), &[]);
+    settle(&mut hash, id_of(1, "h"), true);
+    assert_eq!(hash.read("get h"), Reply::bulk("booked"));
 }
