@@ -40,6 +40,14 @@ pub fn discard_spool(disk: &dyn Disk) -> std::io::Result<()> {
     spooled.try_for_each(|file| disk.remove(file))
 }
 
+/// The files with a replica's spooled log up to a time. They are whole objects, which any replica of the shard can upload.
+pub fn spooled_log(disk: &dyn Disk, until: Time) -> std::io::Result<Vec<String>> {
+    let is_log = |file: &String| {
+        name_of(file).is_some_and(|it| it.object.snapshot().is_none() && it.object.time() <= until)
+    };
+    Ok(disk.list()?.into_iter().filter(is_log).collect())
+}
+
 pub struct Backlog {
     disk: Arc<dyn Disk>,
     shard: ShardId,
@@ -108,10 +116,10 @@ impl Backlog {
     pub(crate) fn open(disk: Arc<dyn Disk>, shard: ShardId) -> Backlog {
         let (mut state, mut of_snapshots) = (State::default(), BTreeMap::new());
         // A disk that cannot list its files stops the replica at its next checkpoint.
-        for file in disk.list().unwrap_or_default() {
-            let Some(own) = file.strip_prefix(PREFIX) else { continue };
+        for file in disk.list().unwrap_or_default().into_iter().filter(|it| it.starts_with(PREFIX))
+        {
             let bytes = disk.open(&file).and_then(|it| it.size()).unwrap_or_default();
-            match Name::parse(&own.replace('+', "/")).map(|it| it.1) {
+            match name_of(&file) {
                 Some(Name { object: Object::Log { context, after, through }, .. }) => {
                     let piece = Piece { since: None, place: Place::Spool { bytes } };
                     state.insert(Span { from: after, to: through, context }, piece);
@@ -338,6 +346,10 @@ impl Backlog {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
+}
+
+fn name_of(file: &str) -> Option<Name> {
+    Some(Name::parse(&file.strip_prefix(PREFIX)?.replace('+', "/"))?.1)
 }
 
 fn file_of(name: &Name) -> String {

@@ -38,7 +38,7 @@ use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
 pub use archiver::{Archiver, Status};
-pub use backlog::{Backlog, discard_spool};
+pub use backlog::{Backlog, discard_spool, spooled_log};
 pub use catalog::{Catalog, Listed, Span};
 pub use identity::{Identity, Signer};
 pub use job::{Job, Kind, Outcome, Written};

@@ -611,3 +611,18 @@ fn a_machine_that_is_too_small_for_the_limit_is_a_finding_once_it_is_half_used()
     assert_eq!(kinds_with(400, 2000), []);
     assert_eq!(kinds_with(600, 16_000), []);
 }
+
+#[test]
+fn a_start_that_waits_for_its_partner_is_never_told_to_give_up_the_only_copy() {
+    for can_be_trusted in [true, false] {
+        let mut fleet = Fleet::new();
+        fleet.kill(2, 0);
+        let waiting = fleet.replica(1, 0);
+        (waiting.awaited_partner, waiting.can_be_trusted) = (Some(Lane(2)), can_be_trusted);
+        let findings = fleet.overview().findings;
+        let finding = findings.iter().find(|it| it.kind == Kind::AwaitsPartner).unwrap();
+        let said = format!("{finding:?}");
+        assert_eq!(said.contains("trust-disk"), can_be_trusted, "{said}");
+        assert!(said.contains("do not empty"), "{said}");
+    }
+}

@@ -116,6 +116,9 @@ pub struct Condition {
     /// A whole restore was undone on it just before this process began.
     #[prost(bool, tag = "15")]
     pub has_undone_restore: bool,
+    /// Why its latest news is not on its disk, so that a restart would lose it.
+    #[prost(string, optional, tag = "21")]
+    pub unsaved: Option<String>,
 }
 
 /// What one host has of the cluster's folder in a store.

@@ -174,6 +174,18 @@ fn check_bans(new: &Config, present: &Config, running: &Config) -> Result<()> {
     Ok(())
 }
 
+fn check_saved(roll: &Roll) -> Result<()> {
+    let unsaved =
+        roll.conditions.iter().filter_map(|(name, it)| Some((name, it.unsaved.as_ref()?)));
+    let lines = String::from_iter(unsaved.map(|(name, why)| format!("\n  {name}: {why}")));
+    ensure!(
+        lines.is_empty(),
+        "some nodes use it but could not save it, and would lose it if all restarted. They keep \
+         trying, so mend their disks and run this again:{lines}"
+    );
+    Ok(())
+}
+
 struct Change<'a> {
     edit: &'a Edit,
     present: Config,
@@ -201,7 +213,7 @@ impl Change<'_> {
             roll.silent.extend(behind.map(|(name, _)| name));
         }
         ensure!(self.quorum.is_in(&roll)?, "{}", may_have_rival(&roll));
-        Ok(true)
+        check_saved(&roll).map(|()| true)
     }
 
     fn carry_out(&mut self) -> Result<()> {
@@ -232,6 +244,7 @@ impl Change<'_> {
         if ends_login && published.as_ref().is_err_and(|it| it.is::<NotAnAdmin>()) {
             save(self.edit, &file);
             println!("Revision {revision} is in force, and has ended this login.");
+            println!("`waybill status` names any node that could not save it.");
             describe(&checked);
             ensure!(!is_provisional, "{}", may_have_rival(&checked));
             return Ok(());
@@ -266,7 +279,7 @@ impl Change<'_> {
             bail!("some nodes have not taken it up:{lines}");
         }
         ensure!(!is_provisional && self.quorum.is_in(&roll)?, "{}", may_have_rival(&roll));
-        Ok(())
+        check_saved(&roll)
     }
 
     /// If another claim is in the way, its operator may have died before any node had the file. So this waits for that

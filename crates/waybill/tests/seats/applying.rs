@@ -275,3 +275,19 @@ fn an_apply_that_begins_at_a_node_which_is_cut_off_goes_on_through_another() {
     });
     await_max_memory(&cluster, "us-east-0", 9);
 }
+
+#[test]
+fn an_apply_that_a_disk_refuses_fails_until_the_node_has_saved_it() {
+    let cluster = start(1, 0, NEVER);
+    let (operator, obstacle) =
+        (Operator::named(&cluster, "own"), cluster.data_dir("eu-0").join("news.draft"));
+    eventually("a folder in the draft's place", || fs::create_dir(&obstacle).ok());
+    operator.set("limits.max_clients = 77");
+    for _ in 0..2 {
+        operator.runs("apply", 1, "eu-0: cannot write");
+    }
+    await_finding(&cluster, "file-unsaved");
+    fs::remove_dir(obstacle).unwrap();
+    await_health(&cluster);
+    operator.runs("apply", 0, "in force already");
+}
