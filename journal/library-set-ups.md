@@ -18,6 +18,7 @@ looks like a new one, and a job that a worker drops has been delivered. So the f
 
 - **Lettuce.** We had assumed that `autoReconnect(false)` stops re-sends, as it does for the plain client. The cluster client then needs `ACCEPT_COMMANDS` to start, and so keeps
   its commands in flight. What fails those is `REJECT_COMMANDS`, whether or not it reconnects. `replayFilter` did not help.
+  That setting also rejects the first command for each master. Our first check missed this, since it allowed errors before the first fault. The set-up now connects to all at the start.
 - **RQ.** To count as busy once the pop returns leaves the moment in which the reply is on its way. With one queue RQ moves the job, but then marks it as failed.
   The price of never interrupting a pop is that an idle worker listens for only 5 s at a time, with seven writes in between.
 - **Dramatiq.** A client that only reconnects sends an `enqueue` twice after a kill, strands the messages of a fetch whose reply was lost, and does not repeat after `TRYAGAIN` or `UNKNOWN`.

@@ -106,6 +106,8 @@ def main(waybill: str, folder: str, tools: str, *names: str) -> None:
             stack.callback(process.kill)
             producers.append(Producer(name, process))
         recover()
+        if early := [it.name for it in producers if not all(is_queued for _, is_queued in it.answers)]:
+            sys.exit(f"FAILED: these had errors before any fault: {early}")
         for node in near:
             fault("kill", node["name"])
             feed(DOWN_SECONDS)
