@@ -141,9 +141,12 @@ impl Pipeline {
         is_possible.then_some(Bundle { members: gathered.members, shares })
     }
 
-    /// Whether its commands need not be sent or refused one by one.
+    /// Whether its commands need not be sent or refused one by one. A strict pipeline must end at a refusal, behind which a transaction goes on.
     fn may_bundle(&self) -> bool {
-        !self.has_fences() && !self.holds_writes() && !self.is_kept(self.queue.head())
+        !self.is_strict()
+            && !self.has_fences()
+            && !self.holds_writes()
+            && !self.is_kept(self.queue.head())
     }
 
     /// Absent if another kind of request across shards is next. Those overlap only by holds.

@@ -612,6 +612,22 @@ fn a_queue_goes_on_while_the_shard_of_some_hashes_is_down() {
 }
 
 #[test]
+fn no_job_of_a_strict_pipeline_passes_a_refused_write() {
+    // The node refuses the first, and a shard the second.
+    for refused in ["LMOVE {x}a {y}b LEFT LEFT", "SETRANGE large 536870912 x"] {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        assert_eq!(scene.script.call(scene.producer, "WB.WRITES STRICT"), "OK");
+        let mut commands = scene.spread(Enqueue::Pipeline, 1..4);
+        commands.insert(2, refused.into());
+        scene.script.send_raw(scene.producer, &commands);
+        let replies = scene.script.hear(scene.producer, commands.len());
+        assert!(replies[3..].iter().all(|it| it.starts_with("TRYAGAIN")), "{replies:?}");
+        assert_eq!(scene.states(1..4), ["queued", "Nil", "Nil"]);
+        assert_eq!(scene.standing().1, 1);
+    }
+}
+
+#[test]
 fn a_backup_from_any_moment_of_a_booking_has_all_of_it_or_none() {
     let mut endings = Vec::new();
     for delay in (250..700).step_by(30) {
