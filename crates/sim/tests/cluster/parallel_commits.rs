@@ -628,6 +628,30 @@ fn no_job_of_a_strict_pipeline_passes_a_refused_write() {
 }
 
 #[test]
+fn a_hash_that_changes_after_events_were_turned_on_has_its_event() {
+    let mut raced = 0;
+    for delay in [1, 20, 50] {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        let (commands, hash) =
+            (scene.spread(Enqueue::Pipeline, 1..3), format!("job:1{}", scene.script.tag(1)));
+        let (listener, channel) = (scene.worker, format!("__keyspace@0__:{hash}"));
+        scene.timed(listener, &[format!("SUBSCRIBE {channel}")]);
+        let operator = scene.script.connect_raw(scene.nodes[0]);
+        scene.script.send_raw(scene.producer, &commands);
+        scene.script.wait(delay);
+        scene.script.send_raw(operator, &["CONFIG SET notify-keyspace-events KA".into()]);
+        assert_eq!(scene.script.hear(operator, 1), ["OK"]);
+        if scene.script.call(operator, &format!("EXISTS {hash}")) == "0" {
+            raced += 1;
+            assert_eq!(scene.script.hear(scene.producer, 4)[3], "2");
+            let heard = scene.script.heard_within(listener, 1000);
+            assert_eq!(heard, [format!("message {channel} hset")], "after {delay} ms");
+        }
+    }
+    assert!(raced > 0);
+}
+
+#[test]
 fn a_backup_from_any_moment_of_a_booking_has_all_of_it_or_none() {
     let mut endings = Vec::new();
     for delay in (250..700).step_by(30) {
