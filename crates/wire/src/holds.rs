@@ -76,6 +76,11 @@ pub struct Notices {
 impl Notices {
     /// A notice that is not given again may be forgotten after this long.
     pub const LIFE: Duration = crate::ERRAND_LIFE;
+
+    /// What stands for a stream whose jobs may be in doubt. It is not held, so the commands for leases need no notice.
+    pub fn of_jobs(stream: &[u8]) -> u32 {
+        !crate::fingerprint(stream)
+    }
 }
 
 /// A hash that is the same for all keys that begin with the same word, as `job:17` and `{job:18}:log` do.

@@ -13,7 +13,9 @@ use super::command::Stage;
 use super::crossing::Crossing;
 use super::deadlines::Deferral;
 use super::dispatch::{LOOK_AHEAD, Wait};
-use super::noticed::{may_meet_hold, meets_notice, must_be_awaited, needs_any};
+use super::noticed::{
+    may_meet_hold, may_meet_job_in_doubt, meets_notice, must_be_awaited, needs_any,
+};
 use super::plan::{Plan, Setup, Work};
 use crate::config::Rule;
 use crate::shards::{Order, Shards, View};
@@ -35,6 +37,11 @@ impl Pipeline {
                 if command.awaits_outcome() && guest.may_begin_again(bound, shards.map()) {
                     return Err(Wait::Results);
                 }
+            } else if command.awaits_outcome()
+                && may_meet_job_in_doubt(now, command.plan(), shards)
+                && Rule::NothingPassesHeldKeys.is_kept()
+            {
+                return Err(Wait::Results);
             } else if command.awaits_outcome()
                 && may_meet_hold(now, command.plan(), shards)
                 && Rule::NothingPassesHeldKeys.is_kept()

@@ -35,6 +35,13 @@ pub(super) fn may_meet_hold(now: Duration, plan: &Plan, shards: &Shards) -> bool
     meets_notice(now, plan, shards, |noticed, key| noticed.covers(key) || noticed.names(now, key))
 }
 
+/// Whether it may have to wait for the verdicts on a stream's jobs.
+#[inline]
+pub(super) fn may_meet_job_in_doubt(now: Duration, plan: &Plan, shards: &Shards) -> bool {
+    meets_notice(now, plan, shards, |noticed, key| noticed.doubts_jobs_of(now, key))
+        && !plan.has_only(|spec, _| spec.keeps_leases())
+}
+
 /// Whether it is a read of all keys that may meet a hold. In the log it would have the shard end all its holds first.
 pub(super) fn would_bar_holds(now: Duration, plan: &Plan, shards: &Shards) -> bool {
     meets_notice(now, plan, shards, |_, _| false)

@@ -56,7 +56,15 @@ impl NoticedKeys {
 
     /// Whether the key has a notice of its own.
     pub fn names(&self, now: Duration, key: &[u8]) -> bool {
-        let key = wire::fingerprint(key);
-        now < self.until && self.keys.iter().any(|it| it.contains(&key))
+        self.has(now, wire::fingerprint(key))
+    }
+
+    /// Whether it is a stream that has lately had jobs in doubt.
+    pub fn doubts_jobs_of(&self, now: Duration, key: &[u8]) -> bool {
+        self.has(now, Notices::of_jobs(key))
+    }
+
+    fn has(&self, now: Duration, notice: u32) -> bool {
+        now < self.until && self.keys.iter().any(|it| it.contains(&notice))
     }
 }

@@ -652,6 +652,24 @@ fn a_hash_that_changes_after_events_were_turned_on_has_its_event() {
 }
 
 #[test]
+fn a_pipeline_that_uses_the_stream_of_leases_does_not_fail_for_a_job_in_doubt() {
+    for (command, reply) in [("XLEN @", "0"), ("XDEL @ 1-1", "0")] {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        let (first, other) = (scene.lease(), scene.script.tag(2));
+        let booking = scene.booking(1, &first);
+        scene.script.send_raw(scene.worker, &booking);
+        scene.script.wait(50);
+        let commands = [
+            format!("INCR {other}a"),
+            command.replace('@', &scene.taken),
+            format!("INCR {other}b"),
+        ];
+        scene.script.send_raw(scene.producer, &commands);
+        assert_eq!(scene.script.hear(scene.producer, 3), ["1", reply, "1"], "{command}");
+    }
+}
+
+#[test]
 fn a_backup_from_any_moment_of_a_booking_has_all_of_it_or_none() {
     let mut endings = Vec::new();
     for delay in (250..700).step_by(30) {
