@@ -670,6 +670,27 @@ fn a_pipeline_that_uses_the_stream_of_leases_does_not_fail_for_a_job_in_doubt() 
 }
 
 #[test]
+fn scripts_go_on_beside_a_job_whose_hashs_shard_is_down() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let add = format!("EVAL return(redis.call('rpush',KEYS[1],1)) 1 {}other", scene.script.tag(0));
+    assert_eq!(scene.script.call(scene.producer, &add), "1");
+    let token = scene.lease();
+    let booking = scene.booking(1, &token);
+    scene.script.wait(600);
+    scene.stall(1, 20_000);
+    scene.script.send_raw(scene.worker, &booking);
+    scene.script.wait(3000);
+    assert!(
+        scene.ask(format!("XLEN {}", scene.taken)).starts_with("TRYAGAIN"),
+        "no job is in doubt"
+    );
+    // Some of these calls are first tried as reads.
+    for length in 2..7 {
+        assert_eq!(scene.script.call(scene.producer, &add), length.to_string());
+    }
+}
+
+#[test]
 fn a_backup_from_any_moment_of_a_booking_has_all_of_it_or_none() {
     let mut endings = Vec::new();
     for delay in (250..700).step_by(30) {

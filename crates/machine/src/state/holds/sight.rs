@@ -181,6 +181,15 @@ impl State {
         is_held && self.is_here(Database::ZERO, op) && Rule::HeldKeysStopReads.is_kept()
     }
 
+    /// Whether it is a script that is only tried as a read, while a verdict is overdue. The shard that would be asked may be
+    /// down, and in the log the script waits only for the keys that it does use.
+    pub fn must_end_try(&self, op: &Op, floor: Time) -> bool {
+        let overdue = floor - self.lifetimes().hold();
+        matches!(op, Op::Command(_))
+            && op.is_compound()
+            && self.tables.holds.anchors_awaited_since(overdue).next().is_some()
+    }
+
     /// Whether the read depends on a held key, and not only on jobs that are in doubt.
     pub fn meets_held_key(&self, op: &Op) -> bool {
         self.tables.holds.has_any() && !self.held_keys_of(op).is_empty()
