@@ -6,7 +6,8 @@
 
 use cluster::ShardId;
 use order::{MAX_REPLICAS, Order, Time};
-use wire::{Death, Errand, WAITER_LEASE};
+use wire::intents::Promise;
+use wire::{Death, Errand, Outcome, WAITER_LEASE};
 
 use crate::Tables;
 
@@ -19,6 +20,8 @@ pub struct Deaths {
     announced: [Option<u64>; MAX_REPLICAS],
     /// Each with the number of the last of its session's outcomes that has been looked at.
     followed: Vec<(Death, u64)>,
+    /// The jobs that were promised to those sessions, and whose verdicts are still to come.
+    promised: Vec<Promise>,
 }
 
 impl Deaths {
@@ -49,10 +52,16 @@ impl Deaths {
                 *seen = outcomes.number;
                 if outcomes.time > death.by {
                     errands.extend(outcomes.leases.iter().flat_map(|it| it.hand_back(shard)));
+                    let parked =
+                        outcomes.iter().filter(|it| it.1 == Outcome::Parked && !it.2.is_empty());
+                    self.promised.extend(parked.filter_map(|it| Promise::in_outcome(it.2)));
                 }
             }
             tables.stamp <= death.by + WAITER_LEASE
         });
+        // The token of one that has not committed is stale.
+        let settled = self.promised.extract_if(.., |it| !tables.holds.doubts(it.pact.id));
+        errands.extend(settled.flat_map(|it| Vec::from_iter(it.leases.hand_back(shard))));
         errands
     }
 }

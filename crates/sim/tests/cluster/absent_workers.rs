@@ -70,6 +70,27 @@ fn the_leases_of_a_process_that_had_ended_are_due_at_once() {
 }
 
 #[test]
+fn so_is_a_job_that_was_promised_to_such_a_process() {
+    let plan = Plan { features: [Feature::LastWords].into(), ..Plan::new(3, 4) };
+    let victim = plan.nodes() - 1;
+    let mut script = Script::new(plan);
+    let (queue, hashes, producer) = (script.tag(0), script.tag(1), script.connect_raw(0));
+    let take = TAKE.replace('@', &queue);
+    // Only a stream that exists can have a job in doubt.
+    script.call(producer, &format!("RPUSH {queue}q first"));
+    script.call(producer, &take);
+    raw(&mut script, victim, take.clone());
+    script.wait(500);
+    let other = raw(&mut script, 0, take);
+    script.wait(1000);
+    script.crash(victim, Crash::Kill);
+    script
+        .send_raw(producer, &[format!("HSET {hashes}job to Oslo"), format!("RPUSH {queue}q job")]);
+    let heard = script.heard_within(other, 3000);
+    assert!(heard.iter().any(|it| it.ends_with(" job 2")), "{heard:?}");
+}
+
+#[test]
 fn so_is_the_lease_of_a_worker_that_has_left_before_its_reply() {
     let is_taken_again = |resets, without: Option<Rule>| {
         let mut script = Script::new(Plan::new(1, 4));
