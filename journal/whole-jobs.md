@@ -2,7 +2,7 @@
 
 **Decision.** A command that hands a job out waits for the outcomes of its connection's earlier saves to other shards, and is refused if a save has failed.
 Four or more jobs go as a convoy: each queue's shard decides its jobs' saves, so one log orders each job. The gateway does all of it, so it needs no new level.
-The code is `hand_outs.rs`, `convoy.rs`, `ids.rs` and `fences.rs` in `gateway/src/pipeline`. [The bug](bugs/push-outlived-its-hash.md) says how it showed.
+The code is `hand_outs.rs`, `convoy.rs`, `costs.rs`, `ids.rs` and `fences.rs` in `gateway/src/pipeline`. [The bug](bugs/push-outlived-its-hash.md) says how it showed.
 
 ## The problem
 
@@ -41,12 +41,12 @@ Pops of that queue took a median of 183 ms, and 186 before.
 
 ## Trials without names
 
-A mixed pipeline goes by names, so `HSET`, `GET`, `RPUSH` with an encoded item has no protection. With three pauses of the producers' nearest replica, 31 of 4,487 such jobs had no hash on real processes.
+A mixed pipeline goes by names, so `HSET`, `GET`, `RPUSH` with an encoded item had no protection. [A later attempt](every-save.md) has narrowed that. With three pauses of the producers' nearest replica, 31 of 4,487 such jobs had no hash on real processes.
 But an encoded item and its hash look just like two unrelated commands, so whatever protects the one slows the other. Four other rules were built, and **none is in the product**.
 
 These are the simulator's figures for three shards and a commit of 120 ms. A bulk pipeline has 600 commands, and the shared connection has 200 under way. Rates are commands a second, and no item of a bulk pipeline shows an id.
 
-| A hand-out depends on | What it names, as now | A: also the data since the last hand-out | B: as A, and all data if in doubt at a queue | C: also the last run of data | D: every save |
+| A hand-out depends on | What it names | A: also the data since the last hand-out | B: as A, and all data if in doubt at a queue | C: also the last run of data | D: every save |
 |---|---|---|---|---|---|
 | `HSET`, `RPUSH`, one queue | 452 ms | 452 ms | 452 ms | 452 ms | 452 ms |
 | The same with a `GET` | 120 ms, unsafe | 452 ms | 452 ms | 452 ms | 452 ms |
@@ -62,7 +62,7 @@ These are the simulator's figures for three shards and a commit of 120 ms. A bul
 On real processes, 0.2.1 takes under 200 ms for each such bulk pipeline, and makes about 1,150 a second on the shared connection. It protects none of them.
 So the present rule already slows a shared connection that has jobs. That has not been traced.
 
-- **Only [D](trials/every-save.patch) holds by construction**, and it is 280 lines shorter. But a plain load of jobs for several queues takes 60 times as long. Its patch has passed only the gateway's tests.
+- **Only [D](trials/every-save.patch) holds by construction**, and it is 280 lines shorter. But a plain load of jobs for several queues takes 60 times as long.
 - **[B](trials/data-before-a-hand-out.patch) left none of 1,251 jobs without a hash** in the run above. It still guesses: in `HSET a`, `RPUSH log`, `HSET b`, `RPUSH queue`, the second item may stand for `a`.
 - **B breaks *service after a heal*.** The simulator's shared connections append to a few keys and push to queues in all shards, so no one log can decide a key. They fell seconds behind in four sweeps.
   Those passed once a key that several jobs save was spared. Then seed 11 of `--only --log-only` was answered after 2.6 s, and it passes without B. So B was left out.

@@ -1,6 +1,6 @@
 # A pipelined push outlived its failed hash
 
-**Fixed**, within the limits that [the design](../whole-jobs.md) lists.
+**Fixed**, but for [mixed connections](../every-save.md), and within the limits that [the design](../whole-jobs.md) lists.
 
 - **How it showed.** A hundred producers pipelined `HSET` and `RPUSH` while two nodes of one shard were paused four times. Between 1,521 and 1,963 queued jobs had no hash. Beside a full shard, 10 of 20 had none.
 - **Cause.** Shards commit separately, and a fence covered one slot.

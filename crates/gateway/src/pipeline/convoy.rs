@@ -155,10 +155,10 @@ impl Pipeline {
 
     fn form_convoy_within(&mut self, numbers: std::ops::Range<u64>, shards: &mut View) {
         let ((head, first), map) = (self.progress(), shards.map());
+        let is_mixed = self.is_mixed(first, map);
         let commands = numbers.clone().zip(self.queue.range(numbers.clone()));
         let (members, stop) = members_of(commands, map);
-        let (stop, is_mixed) = (stop.unwrap_or(numbers.end), self.jobs.is_mixed(first));
-        let survey = survey(&members, stop, is_mixed, &self.convoys.weights);
+        let survey = survey(&members, stop.unwrap_or(numbers.end), is_mixed, &self.convoys.weights);
         let is_worth_it = survey.jobs >= JOBS_MIN;
         self.convoys.is_due = is_worth_it && head < first;
         if !is_worth_it {
@@ -203,6 +203,14 @@ fn families_at_home(members: &[Member], survey: &Survey) -> u64 {
     families
 }
 
+pub(super) fn is_simple(command: &Command) -> bool {
+    let plan = command.plan();
+    plan.change.as_ref().is_none_or(|it| it.slot.is_some() && !it.is_tried)
+        && plan.crossing.is_none()
+        && plan.blocks_for().is_none()
+        && !command.is_large()
+}
+
 /// The first commands that can each go into one shard's batch as they are, up to the last hand-out among them.
 /// Also gives the number of the first command that cannot.
 fn members_of<'a>(
@@ -212,12 +220,8 @@ fn members_of<'a>(
     let (mut members, mut end, mut stop) = (Vec::<Member>::new(), 0, None);
     for (number, command) in commands.filter(|(_, it)| !it.is_answered()) {
         let plan = command.plan();
-        let is_simple = matches!(command.stage(), Stage::Queued)
-            && plan.change.as_ref().is_none_or(|it| it.slot.is_some() && !it.is_tried)
-            && plan.crossing.is_none()
-            && plan.blocks_for().is_none()
-            && !command.is_large();
-        let Some(home) = plan.work.only_shard(map).filter(|_| is_simple) else {
+        let is_fit = matches!(command.stage(), Stage::Queued) && is_simple(command);
+        let Some(home) = plan.work.only_shard(map).filter(|_| is_fit) else {
             stop = Some(number);
             break;
         };
@@ -332,7 +336,7 @@ fn uses_of(members: &[Member], is_mixed: bool) -> BTreeMap<u32, Use> {
     uses
 }
 
-fn keys_of(plan: &Plan) -> SmallVec<[u32; 4]> {
+pub(super) fn keys_of(plan: &Plan) -> SmallVec<[u32; 4]> {
     if let Some(change) = &plan.change {
         return change.keys.iter().copied().collect();
     }
@@ -344,7 +348,7 @@ fn keys_of(plan: &Plan) -> SmallVec<[u32; 4]> {
 }
 
 /// Absent unless it is a save that another shard can decide.
-fn as_guest(plan: &Plan) -> Option<Box<Crossing>> {
+pub(super) fn as_guest(plan: &Plan) -> Option<Box<Crossing>> {
     let Work::One(piece) = &plan.work else { return None };
     Crossing::of_plain_write(&piece.op).filter(|_| piece.op.len() <= PROMPT_BYTES)
 }

@@ -125,7 +125,8 @@ fn a_push_shares_the_failure_of_a_transaction_whose_watch_was_lost() {
 
 #[test]
 fn a_hand_out_of_a_mixed_pipeline_awaits_the_save_that_it_names() {
-    let others = "SET {foo}other x\r\nGET {foo}x\r\nSADD {foo}set x\r\n".repeat(4);
+    let others =
+        "SET {foo}other x\r\nSADD {bar}set x\r\nSET {bar}other x\r\nSADD {foo}set x\r\n".repeat(4);
     for (save, is_named) in [
         ("SET {bar}job:17 x", true),
         ("SET {bar}job:18 x", false),
@@ -145,4 +146,45 @@ fn a_hand_out_of_a_mixed_pipeline_awaits_the_save_that_it_names() {
         let is_sent = ops_for(&rig, 1).iter().any(|it| it.commands()[0][0] == "RPUSH");
         assert_eq!(is_sent, !is_named, "{save}");
     }
+}
+
+/// Only this save is for another shard than the hand-outs, so to await it costs one commit in all.
+#[test]
+fn a_hand_out_of_a_long_pipeline_awaits_every_save_if_that_takes_few_commits() {
+    let others = "SET {foo}other x\r\nGET {foo}x\r\nSADD {foo}set x\r\n".repeat(8);
+    for hand_out in HAND_OUTS {
+        let (mut rig, client) = sending(&format!("SET {FIRST} x\r\n{hand_out}\r\n{others}"));
+        rig.wait(client, 1);
+        let bound = wire::TimeBound { below: 2, ..Default::default() };
+        rig.respond(NEAR[0], wire::Response::TimeBound(bound));
+        rig.wait(client, 100);
+        assert!(ops_for(&rig, 0).len() == 1 && ops_for(&rig, 1).is_empty(), "{hand_out}");
+    }
+}
+
+/// Its hand-outs are all for one shard, but it goes on sending while it is being answered.
+#[test]
+#[should_panic(expected = "it has left ahead of a save")]
+fn known_bug_a_hand_out_of_a_shared_connection_awaits_no_save_that_it_does_not_name() {
+    let (mut rig, client) = sending("INCR foo\r\n");
+    rig.wait(client, 5);
+    rig.send(client, "INCR foo\r\n");
+    rig.wait(client, 5);
+    rig.count(NEAR[1], 1);
+    assert_eq!(rig.wait(client, 5), [":1"]);
+    let others = "SET {foo}other x\r\nGET {foo}x\r\nSADD {foo}set x\r\n".repeat(8);
+    rig.send(client, &format!("SET {FIRST} x\r\nRPUSH foo 17\r\n{others}"));
+    rig.wait(client, 1);
+    for (replica, below) in [(NEAR[1], 3), (NEAR[0], 2)] {
+        rig.respond(
+            replica,
+            wire::Response::TimeBound(wire::TimeBound { below, ..Default::default() }),
+        );
+        rig.wait(client, 20);
+    }
+    assert_eq!(ops_for(&rig, 0).len(), 1);
+    assert!(
+        ops_for(&rig, 1).iter().all(|it| it.commands()[0][0] != "RPUSH"),
+        "it has left ahead of a save"
+    );
 }

@@ -25,6 +25,19 @@ const WITH_READS: Shape = |n, tags| {
     vec![write(save), read(get), write(format!("RPUSH {}q 777:{n}", tags[n % 3]))]
 };
 
+/// One shard has all the queues, and no item shows which data is its own.
+const UNNAMED_WITH_READS: Shape = |n, [a, ..]| {
+    let (save, get) = (format!("APPEND job:{n} {n},"), format!("GET other:{n}"));
+    vec![write(save), read(get), write(format!("RPUSH {a}{} item{n}", ["q", "r"][n % 2]))]
+};
+
+/// The same with queues in all shards.
+const UNNAMED_FOR_THREE_QUEUES: Shape = |n, tags| {
+    let mut job = THREE_QUEUES(n, tags);
+    job.insert(1, read(format!("GET other:{n}")));
+    job
+};
+
 /// Saves of one slot are for queues in different shards.
 const IN_FEW_SLOTS: Shape = |n, tags| {
     let (data, queue) = (&tags[n / 4 % 3], &tags[(n + 1) % 3]);
@@ -78,7 +91,10 @@ fn assert_whole(shape: Shape, count: usize) {
         script.finish(calls.clone());
         let has_run = |call| script.all_succeeded(call..call + 1);
         for save in calls.step_by(length).filter(|&save| !has_run(save)) {
-            assert!(!has_run(save + length - 1), "call {save}, with shard {shard} at {delay} ms");
+            assert!(
+                !has_run(save + length - 1),
+                "a push has outlived its save: call {save}, with shard {shard} at {delay} ms"
+            );
             failures += 1;
         }
         script.end();
@@ -104,6 +120,17 @@ fn no_push_to_one_of_several_queues_outlives_its_save() {
 #[test]
 fn no_push_of_a_mixed_pipeline_outlives_a_save_that_it_names() {
     assert_whole(WITH_READS, 9);
+}
+
+#[test]
+fn no_push_to_queues_of_one_shard_outlives_a_save_that_it_does_not_name() {
+    assert_whole(UNNAMED_WITH_READS, 9);
+}
+
+#[test]
+#[should_panic(expected = "has outlived its save")]
+fn known_bug_a_push_of_a_mixed_pipeline_outlives_a_save_that_it_does_not_name() {
+    assert_whole(UNNAMED_FOR_THREE_QUEUES, 9);
 }
 
 #[test]
@@ -144,7 +171,7 @@ fn time_of(shape: Shape, count: usize) -> Duration {
 #[test]
 fn two_hundred_jobs_take_a_few_commits() {
     let two_commits = time_of(ONE_QUEUE, 1);
-    let shapes = [ONE_QUEUE, THREE_QUEUES, WITH_READS, WITH_A_COUNTER];
+    let shapes = [ONE_QUEUE, THREE_QUEUES, WITH_READS, UNNAMED_WITH_READS, WITH_A_COUNTER];
     let took = shapes.map(|shape| time_of(shape, 200));
     assert!(took.iter().all(|&it| it < 6 * two_commits), "{took:?}, against {two_commits:?}");
 }
