@@ -691,6 +691,23 @@ fn scripts_go_on_beside_a_job_whose_hashs_shard_is_down() {
 }
 
 #[test]
+fn no_bundle_passes_a_save_that_is_tried_as_a_read() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let (hashes, ready) = (scene.hashes.clone(), scene.ready.clone());
+    // The node tries such writes as reads once one has changed nothing.
+    for reply in ["OK", "Nil"] {
+        assert_eq!(scene.script.call(scene.producer, &format!("SET lock{hashes} 1 NX")), reply);
+    }
+    let job = |n| {
+        let key = format!("job:{n}{hashes}");
+        [format!("SET {key} data NX"), format!("EXPIRE {key} 3600"), format!("RPUSH {ready} {n}")]
+    };
+    scene.script.send_raw(scene.producer, &[1, 2, 3].map(job).concat());
+    let replies = scene.script.hear(scene.producer, 9);
+    assert_eq!(replies, ["OK", "1", "1", "OK", "1", "2", "OK", "1", "3"]);
+}
+
+#[test]
 fn a_backup_from_any_moment_of_a_booking_has_all_of_it_or_none() {
     let mut endings = Vec::new();
     for delay in (250..700).step_by(30) {
