@@ -602,7 +602,7 @@ fn a_decision_may_have_guests_only_until_the_step_that_takes_their_slot() {
 }
 
 #[test]
-fn a_jobs_own_enqueue_is_no_rival_of_its_booking() {
+fn no_rival_excuses_a_failed_booking_with_a_take_behind_it() {
     let (sound, plan) = sound_history();
     let is_named = |earlier: JobAsk| {
         let call = |connection, ask, sent, answer| JobCall {
@@ -621,7 +621,7 @@ fn a_jobs_own_enqueue_is_no_rival_of_its_booking() {
         let history = History { bookings, calm_until: Duration::MAX, ..sound.clone() };
         judge_history(&history, &plan).is_err_and(|it| it.promise == "errors")
     };
-    assert_eq!([JobAsk::Enqueue(Job(3)), JobAsk::Poke(Job(3))].map(is_named), [true, false]);
+    assert_eq!([JobAsk::Enqueue(Job(3)), JobAsk::Poke(Job(3))].map(is_named), [true, true]);
 }
 
 /// Judges a pipeline of reads under a tight share, which are answered after so many milliseconds.
