@@ -354,7 +354,7 @@ fn a_stale_token_fails_only_its_own_booking() {
 }
 
 #[test]
-fn a_stale_booking_stops_no_later_write_of_a_strict_worker() {
+fn a_stale_booking_stops_no_later_take_or_booking_of_a_strict_worker() {
     // The hashes of these jobs are in the queue's shard, and in another.
     for first in [3, 1] {
         let mut scene = Scene::new(Enqueue::Pipeline);
@@ -369,6 +369,22 @@ fn a_stale_booking_stops_no_later_write_of_a_strict_worker() {
         assert!(replies[3].contains("STALE") && replies[7] == "OK 0", "{replies:?}");
         let booking = scene.bookings_in(&replies[8]);
         assert_eq!(scene.timed(scene.worker, &booking).1, "OK 0");
+    }
+}
+
+#[test]
+fn a_stale_booking_stops_the_other_writes_of_a_strict_worker() {
+    for (job, shard) in [(3, 0), (1, 0), (1, 2)] {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        let commands = scene.spread(Enqueue::Pipeline, job..job + 1);
+        scene.timed(scene.producer, &commands);
+        assert_eq!(scene.script.call(scene.worker, "WB.WRITES STRICT"), "OK");
+        let (mut commands, next) =
+            (scene.bookings(0..1), format!("{}next", scene.script.tag(shard)));
+        assert_eq!(scene.ask(commands[1].clone()), "OK");
+        commands.push(format!("RPUSH {next} {job}"));
+        assert!(scene.timed(scene.worker, &commands).1.starts_with("TRYAGAIN"), "{job}, {shard}");
+        assert_eq!(scene.ask(format!("LLEN {next}")), "0");
     }
 }
 
