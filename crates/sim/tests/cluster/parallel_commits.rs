@@ -161,6 +161,14 @@ impl Scene {
         }
     }
 
+    fn lose_writes_of_first_region(&mut self, shard: usize) {
+        let hosts = self.script.file().hosts(shard).to_vec();
+        for &peer in &hosts[1..] {
+            self.script.cut(hosts[0], peer);
+            self.script.cut(peer, hosts[0]);
+        }
+    }
+
     fn come_to_rest(&mut self) {
         self.script.wait(4000);
         assert!(self.script.run_until(millis(20_000), is_clean).unwrap(), "something is left");
@@ -721,6 +729,43 @@ fn no_bundle_passes_a_save_that_is_tried_as_a_read() {
     scene.script.send_raw(scene.producer, &[1, 2, 3].map(job).concat());
     let replies = scene.script.hear(scene.producer, 9);
     assert_eq!(replies, ["OK", "1", "1", "OK", "1", "2", "OK", "1", "3"]);
+}
+
+#[test]
+#[should_panic(expected = "a booking that was never applied has hidden its job")]
+fn known_bug_a_take_passes_over_a_due_job_whose_booking_then_fails() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let token = scene.lease();
+    let booking = scene.booking(1, &token);
+    scene.script.wait(3500);
+    scene.lose_writes_of_first_region(1);
+    scene.script.send_raw(scene.producer, &booking);
+    scene.script.wait(30);
+    scene.script.crash(scene.nodes[0], Crash::Kill);
+    scene.script.wait(100);
+    let taken = scene.ask(format!("WB.TAKE {} {} 3000", scene.ready, scene.taken));
+    scene.script.wait(6000);
+    assert_eq!(scene.standing(), ("queued".into(), 1));
+    assert!(taken.ends_with(" 1 2"), "a booking that was never applied has hidden its job");
+}
+
+#[test]
+#[should_panic(expected = "a push that was never applied has cancelled it")]
+fn known_bug_a_promised_push_that_fails_cancels_a_watch_of_its_list() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    scene.await_job();
+    let (watcher, commands) =
+        (scene.script.connect_raw(scene.nodes[1]), scene.enqueue(Enqueue::Pipeline, 1));
+    assert_eq!(scene.script.call(watcher, &format!("WATCH {}", scene.ready)), "OK");
+    scene.lose_writes_of_first_region(1);
+    scene.script.send_raw(scene.producer, &commands);
+    scene.script.wait(30);
+    scene.script.crash(scene.nodes[0], Crash::Kill);
+    scene.script.wait(6000);
+    assert_eq!(scene.standing(), ("Nil".into(), 0));
+    let transaction = ["MULTI".into(), format!("LLEN {}", scene.ready), "EXEC".into()];
+    let reply = scene.timed(watcher, &transaction).1;
+    assert_eq!(reply, "0", "a push that was never applied has cancelled it");
 }
 
 #[test]
