@@ -75,7 +75,7 @@ pub fn log_in(
     }
     if call.server.config.awaits_users {
         return Err(Reply::error(
-            "TRYAGAIN this node has a new data folder, and has yet to hear from the others who the users are",
+            "TRYAGAIN this node has a new or damaged data folder, and has yet to hear from the others who the users are",
         ));
     }
     let requires_login = call.server.config.requires_login;
