@@ -13,7 +13,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ::store::Disk;
+use ::store::{Disk, SPOOL_PREFIX as PREFIX};
 use bytes::Bytes;
 use cluster::ShardId;
 use order::Time;
@@ -29,8 +29,6 @@ use crate::{Error, Result, Span, log, seal};
 /// Behind this many pieces, a segment joins the last one. So a long outage makes few files.
 const SEPARATE_PIECES: usize = 32;
 
-/// Begins the name of each file.
-const PREFIX: &str = "spool-";
 const UNFINISHED: &str = "spool-new";
 
 /// Frees the disk of a replica that has no archive any more.
@@ -64,8 +62,8 @@ struct State {
     memory_bytes: usize,
     spooled_bytes: u64,
     needless_files: Vec<String>,
-    /// The spool takes at most half of what the disk has free beyond this many bytes.
-    reserve: u64,
+    /// What the data and the log leave of the disk, once that is known. The spool grows to half of it.
+    room: Option<u64>,
 }
 
 struct Piece {
@@ -152,8 +150,21 @@ impl Backlog {
         self.state().pieces.keys().next().map(|it| it.from)
     }
 
-    pub(crate) fn set_reserve(&self, bytes: u64) {
-        self.state().reserve = bytes;
+    /// Gives up the latest files while it takes over three quarters of the room, and returns whether it has. The
+    /// earlier ones are of use without those.
+    pub(crate) fn set_room(&self, bytes: u64) -> bool {
+        let mut state = self.state();
+        let (before, most) = (state.spooled_bytes, bytes / 4 * 3);
+        state.room = Some(bytes);
+        while state.spooled_bytes > most {
+            let mut spooled =
+                state.pieces.iter().filter(|it| matches!(it.1.place, Place::Spool { .. }));
+            match spooled.next_back().map(|it| *it.0) {
+                Some(last) => self.discard(&mut state, &last),
+                None => state.set_origin(None),
+            }
+        }
+        state.spooled_bytes < before
     }
 
     /// Whether a sync has more to do than to spool the log.
@@ -295,9 +306,8 @@ impl Backlog {
     }
 
     fn check_room(&self, bytes: u64) -> io::Result<()> {
-        let free = self.disk.free_bytes()?;
-        let State { spooled_bytes, reserve, .. } = *self.state();
-        let has_room = spooled_bytes + bytes <= free.saturating_sub(reserve);
+        let State { spooled_bytes, room, .. } = *self.state();
+        let has_room = room.is_none_or(|it| spooled_bytes + bytes <= it / 2);
         has_room.then_some(()).ok_or_else(|| io::Error::other("the spool is full"))
     }
 

@@ -91,8 +91,6 @@ pub struct Settings {
     pub cluster: String,
     pub shard: ShardId,
     pub backup: cluster::Backup,
-    /// The disk that the replica's own log may take.
-    pub log_size: usize,
     /// Its place in the line of writers, from 0.
     pub rank: u32,
     pub replicas: u32,
@@ -116,7 +114,6 @@ impl Settings {
             cluster: config.cluster.clone(),
             shard,
             backup,
-            log_size: config.storage.least_log_size(),
             rank: ((lane.0 + hosts.len() - first) % hosts.len()) as u32,
             replicas: hosts.len() as u32,
             wards: wards.filter(|&it| is_lowest && !config.has_shard(it)).collect(),

@@ -110,7 +110,6 @@ fn write_snapshot(fault: Fault) -> (Faulty, Outcome) {
         cluster: "c".into(),
         shard: ShardId(0),
         backup: Backup { every, log_every, keep, keep_log, ..Backup::default() },
-        log_size: 0,
         rank: 0,
         replicas: 1,
         wards: vec![ShardId(1)],

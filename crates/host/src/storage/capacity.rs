@@ -3,6 +3,8 @@
 //! A replica needs room for two checkpoints and the log between them. A shard that grew past that could not cut its
 //! log again, even after deletes. So it refuses new data first. On a small disk the log gives way to the data, down to
 //! a sixth of the disk. The replicas of a node share one disk, and each leaves alone what the others may need.
+//!
+//! The archive's spools get only what is left, so their room counts as free.
 
 use store::Space;
 
@@ -25,6 +27,8 @@ pub struct Sizes {
 pub struct Claims {
     replicas: u64,
     bytes: u64,
+    /// What their spools would give up.
+    spooled_bytes: u64,
 }
 
 impl std::iter::Sum for Claims {
@@ -32,6 +36,7 @@ impl std::iter::Sum for Claims {
         all.fold(Claims::default(), |sum, it| Claims {
             replicas: sum.replicas + it.replicas,
             bytes: sum.bytes + it.bytes,
+            spooled_bytes: sum.spooled_bytes + it.spooled_bytes,
         })
     }
 }
@@ -72,12 +77,17 @@ impl Capacity {
 
     pub fn claim(&self) -> Claims {
         let needed = 2 * self.data_bytes + with_margin(self.least_log_bytes());
-        Claims { replicas: 1, bytes: needed.saturating_sub(self.space.used_bytes) }
+        let Space { used_bytes, spooled_bytes, .. } = self.space;
+        Claims { replicas: 1, bytes: needed.saturating_sub(used_bytes), spooled_bytes }
     }
 
     /// `all` includes the present [`Capacity::claim`].
     pub fn note_claims(&mut self, all: Claims) {
-        self.others = Claims { replicas: all.replicas - 1, bytes: all.bytes - self.claim().bytes };
+        self.others = Claims {
+            replicas: all.replicas - 1,
+            bytes: all.bytes - self.claim().bytes,
+            spooled_bytes: all.spooled_bytes - self.space.spooled_bytes,
+        };
     }
 
     pub fn most_data_bytes(&self) -> u64 {
@@ -86,13 +96,12 @@ impl Capacity {
         if self.space.free_bytes < log / 16 {
             return 0;
         }
-        let room = self.space.used_bytes.saturating_add(self.space.free_bytes);
+        let room = self.space.used_bytes.saturating_add(self.free_bytes());
         room.saturating_sub(self.others.bytes + with_margin(log)) / 2
     }
 
     pub fn sizes(&self) -> Sizes {
-        let unclaimed = 2 * self.most_data_bytes().saturating_sub(self.data_bytes);
-        let share = unclaimed / 3 * 2 / (self.others.replicas + 1);
+        let share = self.unclaimed_share() / 3 * 2;
         let for_data = (self.data_bytes / 16).next_multiple_of(LEAST_RESERVE_BYTES);
         Sizes {
             log_bytes: self.wanted_log_bytes.min(self.least_log_bytes().saturating_add(share)),
@@ -100,8 +109,22 @@ impl Capacity {
         }
     }
 
+    /// The room that neither the data nor the log of any replica needs now, as far as it is this one's.
+    pub fn room_for_spool(&self) -> u64 {
+        let beyond_least = self.sizes().log_bytes.saturating_sub(self.least_log_bytes());
+        self.unclaimed_share().saturating_sub(with_margin(beyond_least))
+    }
+
+    fn unclaimed_share(&self) -> u64 {
+        2 * self.most_data_bytes().saturating_sub(self.data_bytes) / (self.others.replicas + 1)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.space.free_bytes.saturating_add(self.space.spooled_bytes + self.others.spooled_bytes)
+    }
+
     fn least_log_bytes(&self) -> u64 {
-        let free = self.space.free_bytes / (self.others.replicas + 1);
+        let free = self.free_bytes() / (self.others.replicas + 1);
         self.log_size.min(LEAST_LOG_BYTES.max(self.space.used_bytes.saturating_add(free) / 6))
     }
 }
@@ -118,7 +141,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     fn replica(free: u64, used: u64, data: u64) -> Capacity {
-        let space = Space { free_bytes: free * MIB, used_bytes: used * MIB };
+        let space = Space { free_bytes: free * MIB, used_bytes: used * MIB, spooled_bytes: 0 };
         let mut capacity = Capacity::new(1024 * MIB, space);
         capacity.note_data(data * MIB);
         capacity
@@ -156,6 +179,21 @@ mod tests {
     #[test]
     fn a_disk_that_something_else_has_filled_takes_no_data_whatever_the_spares_hold() {
         assert_eq!(replica(0, 700, 10).most_data_bytes(), 0);
+    }
+
+    #[test]
+    fn the_spools_change_no_limit_and_get_only_what_all_the_data_leaves() {
+        let limits = |spooled: u64, data: u64| {
+            let mut replicas = [(); 2].map(|()| replica(50_000 - 2 * (data + spooled), data, data));
+            replicas.iter_mut().for_each(|it| it.space.spooled_bytes = spooled * MIB);
+            for _ in 0..2 {
+                let all = replicas.iter().map(Capacity::claim).sum();
+                replicas.iter_mut().for_each(|it| it.note_claims(all));
+            }
+            [replicas[0].most_data_bytes(), replicas[0].room_for_spool()].map(|it| it / MIB)
+        };
+        assert_eq!(limits(10_000, 1000), limits(0, 1000));
+        assert_eq!([1000, 11_000].map(|data| limits(0, data)[1]), [21_464, 1464]);
     }
 
     #[test]

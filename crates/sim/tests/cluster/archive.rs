@@ -129,6 +129,20 @@ fn a_full_spool_costs_one_gap_and_says_so() {
 }
 
 #[test]
+fn a_spool_gives_its_room_to_data_that_grows() {
+    let mut script = start(|plan| (plan.retained_bytes, plan.log_size) = (300 << 10, 1 << 20));
+    script.limit_disks(Some(12 << 20));
+    work(&mut script, 3);
+    script.archive().unreachable_from = vec![0, 1, 2, 3];
+    let growing = (1..19).map(|round| 200 * round..200 * (round + 1));
+    for keys in std::iter::repeat_n(0..200, 30).chain(growing) {
+        fill(&mut script, keys);
+        script.wait(1000);
+    }
+    assert!(script.archive_statuses().next().unwrap().gaps > 0);
+}
+
+#[test]
 fn a_store_that_stays_away_leaves_no_gap_while_the_disks_have_room() {
     assert_eq!(gaps_after_an_outage(60, 300 << 10, false), 0, "the archive has a gap");
 }
