@@ -140,6 +140,8 @@ impl History {
                 found.settled_after = found.settled_after.max(Time::from_nanos(gap.through));
             }
         };
+        // The time that skipping saves would tell a confined user whether anyone's record has a text.
+        let reads_all = series == Series::Schedules || keys.query.permissions.is_some();
         let mut used = 0.0;
         while !span.is_empty() {
             let part = self.read_last_of((source, series), span).unwrap_or_default();
@@ -150,7 +152,7 @@ impl History {
                     return Some(within.through);
                 }
                 match block.records() {
-                    Ok(block) if series == Series::Schedules || collector.may_want(&block) => {
+                    Ok(block) if reads_all || collector.may_want(&block) => {
                         used += scan_block(&block, within, keys, collector, found);
                     }
                     Ok(_) => {}
@@ -221,8 +223,9 @@ impl<'a> Keys<'a> {
 
     fn has(&self, key: &[u8]) -> bool {
         let fits = |pattern: &[u8]| glob_matches(pattern, key);
-        (self.patterns.is_empty() || self.patterns.iter().any(|it| *it == key || fits(it)))
-            && self.query.permissions.iter().all(|it| it.keys.iter().any(|it| fits(it.as_bytes())))
+        // Permissions come first, or a slow pattern's time would tell whether a forbidden name fits it.
+        self.query.permissions.iter().all(|it| it.keys.iter().any(|it| fits(it.as_bytes())))
+            && (self.patterns.is_empty() || self.patterns.iter().any(|it| *it == key || fits(it)))
     }
 
     /// The slots in which such keys can be.
