@@ -8,8 +8,10 @@ from celery.result import GroupResult
 from redis import Redis
 
 from features import URL, feature, try_all, until
+from safe_celery import OnceTask
 
-app = Celery("features", broker=URL, backend=URL)
+app = Celery("features", broker=URL, backend=URL, task_cls=OnceTask)
+app.conf.broker_transport = "safe_celery:Transport"
 app.conf.beat_schedule = {"tick": {"task": "note", "schedule": 5.0, "args": ["ticks", 1]}}
 redis = Redis.from_url(URL)
 
@@ -22,6 +24,11 @@ def add(a, b):
 @app.task(name="total")
 def total(numbers):
     return sum(numbers)
+
+
+@app.task(name="delegate", bind=True)
+def delegate(task):
+    return task.replace(add.s(2, 3))
 
 
 @app.task(name="note")
@@ -46,6 +53,7 @@ def results():
 @feature
 def chains():
     assert chain(add.s(1, 2), add.s(3), add.s(4))().get() == 10
+    assert delegate.delay().get() == 5
 
 
 @feature

@@ -8,8 +8,9 @@ from dramatiq.results import Results
 from dramatiq.results.backends import RedisBackend
 
 from features import BACKLOG, PATIENCE, URL, feature, try_all, until
+from safe_dramatiq import OnceRedis
 
-broker, limits = RedisBroker(url=URL), backends.RedisBackend(url=URL)
+broker, limits = RedisBroker(client=OnceRedis.from_url(URL)), backends.RedisBackend(url=URL)
 broker.add_middleware(Results(backend=RedisBackend(url=URL)))
 broker.add_middleware(GroupCallbacks(limits))
 dramatiq.set_broker(broker)
