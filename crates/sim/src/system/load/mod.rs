@@ -86,6 +86,8 @@ struct Source {
     lines: Vec<Line>,
     next_call: Duration,
     samples: Vec<Sample>,
+    /// The calls that were answered with a string, such as a job.
+    strings: Vec<Span>,
 }
 
 pub struct Load {
@@ -121,6 +123,7 @@ impl Load {
             lines: Vec::new(),
             next_call: world.now(),
             samples: Vec::new(),
+            strings: Vec::new(),
         });
     }
 
@@ -192,6 +195,19 @@ impl Load {
         sources.flat_map(|source| &source.lines).map(|line| line.sent.len()).sum()
     }
 
+    /// How many jobs came `within` this time, but were unanswered together with a call of their traffic that failed.
+    pub fn jobs_beside_failures(&self, within: Duration) -> usize {
+        let count = |Source { samples, strings, .. }: &Source| {
+            let failures = samples
+                .iter()
+                .filter(|it| matches!(it.outcome, Outcome::Refused | Outcome::Unknown));
+            let is_beside =
+                |job: &Span| failures.clone().any(|it| it.sent < job.end && job.start < it.ended);
+            strings.iter().filter(|job| job.end - job.start <= within && is_beside(job)).count()
+        };
+        self.sources.iter().map(count).sum()
+    }
+
     /// What became of the calls that some traffic made in a span. Any that are still unanswered are
     /// left out, so run on for a while first.
     pub fn measure(&self, span: &Span, which: impl Fn(&Traffic) -> bool) -> Measure {
@@ -214,6 +230,7 @@ impl Source {
                         .trace_lanes(|| format!("  n{node} {command:?} of {sent:.3?}: {text}"));
                 }
                 self.samples.push(Sample { sent, ended, outcome: Outcome::of(&reply) });
+                self.strings.extend(matches!(reply, Reply::Bulk(_)).then_some(sent..ended));
                 if let (Command::Pop, Reply::Bulk(job)) = (&self.traffic.command, &reply) {
                     let digits = str::from_utf8(&job[..JOB_DIGITS]).ok();
                     jobs.push(digits.and_then(|it| it.parse().ok()).expect("it is a job"));
