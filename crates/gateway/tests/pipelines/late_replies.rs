@@ -133,6 +133,34 @@ fn a_reply_is_late_once_its_library_would_have_given_up() {
     }
 }
 
+#[test]
+fn the_wait_at_a_port_that_was_kept_through_a_restart_counts() {
+    for (waited, connected, is_late) in [(1000, 0, false), (1950, 0, true), (5000, 1, false)] {
+        let mut rig = Rig::after_waiting(Duration::from_millis(waited));
+        rig.now += Duration::from_millis(connected);
+        assert_eq!(is_doubted(rig, "redis-py", "LPOP bar", 100), is_late, "after {waited} ms");
+    }
+}
+
+#[test]
+fn a_pop_that_glide_may_have_kept_through_a_restart_is_late() {
+    for (start, library, connected, is_late) in [
+        (2, "GlidePy", 5, true),
+        (1, "GlidePy", 5, false),
+        (2, "redis-py", 5, false),
+        (2, "GlidePy", 31, false),
+    ] {
+        let mut rig = Rig::on_machine(0, 0, start);
+        let first = rig.client();
+        rig.wait(first, 1000 * connected);
+        assert_eq!(
+            is_doubted(rig, library, "LPOP bar", 10),
+            is_late,
+            "{start} {library} {connected}"
+        );
+    }
+}
+
 /// While a replica restarts, a pop goes through another region. This worker waits for it, and reads it.
 #[test]
 #[should_panic(expected = "a delivered job is in doubt")]

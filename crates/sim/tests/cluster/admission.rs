@@ -211,10 +211,9 @@ fn run_pipelines_after(
         let span = scene.run(1);
         scene.load.scale_rate(|_| true, 0.0);
         scene.run(8000);
-        let stranded =
-            scene.unclaimed(0).checked_sub(scene.load.jobs_beside_failures(millis(1900)));
-        let stranded = stranded.expect("the jobs beside refused commands are listed");
-        let counts = (scene.load.measure(&span, |_| true).done(), stranded);
+        let (listed, due) = (scene.unclaimed(0), scene.load.jobs_beside_failures(millis(1900)));
+        assert!(listed >= due, "{listed} of {due} jobs beside refused commands are listed");
+        let counts = (scene.load.measure(&span, |_| true).done(), listed - due);
         scene.end();
         counts
     });

@@ -119,6 +119,29 @@ fn clients_wait_at_both_addresses_while_their_node_restarts() {
 }
 
 #[test]
+fn a_pop_that_has_waited_too_long_between_two_programs_is_in_doubt() {
+    let site = Installed::cluster(1);
+    let mut operator = site.0.client("ap-0");
+    call(&mut operator, "WB.HOLD 60000");
+    call(&mut operator, "RPUSH jobs job");
+    // A node that has only just started may refuse the pop.
+    let _worker = eventually("a pop that gets the job", || {
+        let mut worker = between_programs(&site, EARLIER, || {
+            let mut worker = site.0.client("eu-0");
+            worker.queue(&["LPOP", "jobs"]);
+            worker.flush().unwrap();
+            thread::sleep(cluster::LATE_AFTER);
+            worker
+        });
+        worker.set_timeout(std::time::Duration::from_secs(60)).unwrap();
+        (worker.receive().unwrap() == Reply::bulk("job")).then_some(worker)
+    });
+    eventually("the job to be listed", || {
+        format!("{:?}", call(&mut operator, "WB.UNCLAIMED jobs")).contains("in-doubt").then_some(())
+    });
+}
+
+#[test]
 fn a_program_that_cannot_take_ports_over_finds_them_closed() {
     let site = Installed::cluster(1);
     let config = cluster::Config::load(&site.0.config_path()).unwrap();

@@ -75,7 +75,10 @@ pub fn client(call: &mut Call, args: &[Bytes]) -> Handled {
             profile.name = Bytes::copy_from_slice(name);
             Reply::OK
         }
-        [verb, attribute, value] if is(verb, "setinfo") => set_info(profile, attribute, value)?,
+        [verb, attribute, value] if is(verb, "setinfo") => {
+            profile.named_at = call.now;
+            set_info(profile, attribute, value)?
+        }
         [verb, mode] if is(verb, "reply") => {
             match () {
                 () if is(mode, "on") => return Ok(Action::ResumeReplies),

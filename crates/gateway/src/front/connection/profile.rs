@@ -81,6 +81,8 @@ pub struct Profile {
     pub name: Bytes,
     pub library: String,
     pub library_version: String,
+    /// When it last told either of those.
+    pub named_at: Duration,
     /// It has sent a command whose name has no capitals.
     pub writes_lower_case: bool,
     /// The shards whose keys it has sent here, though their homes, which have been away, are elsewhere.
@@ -130,6 +132,7 @@ impl Profile {
             name: Bytes::new(),
             library: String::new(),
             library_version: String::new(),
+            named_at: now,
             writes_lower_case: false,
             bypassed_homes: BTreeSet::new(),
             allows_stale_reads: false,
@@ -176,6 +179,10 @@ impl Profile {
     /// go-redis may give no name, but it spells its commands in lower case, which few others do.
     pub fn may_be_go_redis(&self) -> bool {
         self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
+    }
+
+    pub fn is_glide(&self) -> bool {
+        self.is_named("glide")
     }
 
     pub fn is_lettuce(&self) -> bool {
