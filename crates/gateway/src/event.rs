@@ -55,12 +55,21 @@ pub enum Event {
 /// A search for the gateway's caller to make.
 pub struct Search {
     pub client: ClientId,
-    /// Absent if the query is for other machines, and not for a history.
-    pub shard: Option<ShardId>,
+    pub searched: Searched,
     pub query: Bytes,
     /// Absent if the user may see everything.
     pub permissions: Option<Permissions>,
     pub is_admin: bool,
+}
+
+/// What has the answer to a [`Search`].
+#[derive(Clone, Copy)]
+pub enum Searched {
+    History(ShardId),
+    /// Other machines, which the query names.
+    Machines,
+    /// The part of this node's news that holds no secret. There is no query.
+    News,
 }
 
 /// What a connection has lately been sending. A node that is short of time serves the first kind most.

@@ -16,6 +16,8 @@ pub const NOT_INTEGER: Reply = error("ERR value is not an integer or out of rang
 pub const NOT_FLOAT: Reply = error("ERR value is not a valid float");
 pub const NOT_FINITE: Reply = error("ERR increment would produce NaN or Infinity");
 pub const OVERFLOW: Reply = error("ERR increment or decrement would overflow");
+pub const NEWER_VALUE: Reply =
+    error("ERR a newer value has its place, so the item was not put back");
 pub const NO_SUCH_KEY: Reply = error("ERR no such key");
 pub const REPLY_TOO_LARGE: Reply = error("ERR reply is too large, ask for less at a time");
 pub const TOO_COSTLY: Reply = error(

@@ -8,8 +8,13 @@ use anstream::println;
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use cluster::ShardId;
-use migrate::export::{Exported, StreamLimits, TargetNeeded, Trailers, export, export_set_aside};
+use migrate::export::{
+    Exported, Form, Place, StreamLimits, TargetNeeded, Trailers, Unclaimed, export,
+    export_set_aside,
+};
 use node::backup::{self, Saved, Source};
+
+use crate::unclaimed::{Entry, List};
 
 #[derive(clap::Args)]
 #[command(
@@ -76,9 +81,13 @@ fn write(
     trailers: Option<Trailers>,
 ) -> Result<()> {
     let saved = Saved::open(source)?;
+    let form = Form {
+        trailers,
+        describe: |key, entry| Ok(Entry::parse(entry)?.json(&List::of_qualified(key)).to_string()),
+    };
     let exported = match set_aside {
-        Some(shard) => export_set_aside(&saved, shard, to, trailers),
-        None => export(&saved, to, trailers),
+        Some(shard) => export_set_aside(&saved, shard, to, form),
+        None => export(&saved, to, form),
     };
     let Exported { keys, bytes, unclaimed, depends_on_trailers, stream_limits } = exported
         .map_err(|why| match why.is::<TargetNeeded>() {
@@ -107,10 +116,14 @@ fn write(
             "SELECT {database}\nXCFGSET \"{key}\" IDMP-DURATION {seconds} IDMP-MAXSIZE {most}"
         );
     }
-    if unclaimed > 0 {
+    if let Some(Unclaimed { jobs, place }) = unclaimed {
+        let place = match place {
+            Place::File(path) => path.display().to_string(),
+            Place::List(key) => format!("the file's list {key}"),
+        };
         println!(
-            "Left out: {unclaimed} unclaimed jobs, which are in no list. To keep them, see `waybill \
-             unclaimed`, send WB.REQUEUE for each, and export again."
+            "Saved {jobs} unclaimed jobs as JSON in {place}. They had been popped, and may not have \
+             reached a worker. Push those that have not run on their keys again."
         );
     }
     Ok(())

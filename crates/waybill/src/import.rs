@@ -87,7 +87,7 @@ impl Args {
     }
 
     fn plan(self) -> Result<Import> {
-        let config = node::news::locate(&self.cluster.path())?;
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         let RedisLogin { from_user, from_password, from_cacert, from_cert, from_key } = self.redis;
         let identity = from_cert.as_deref().zip(from_key.as_deref());
         let tls = from_cacert.map(|path| ForeignTls::load(&path, identity)).transpose()?;
@@ -103,7 +103,7 @@ impl Args {
         let nodes = nodes_by_region(&config, self.region.as_deref())?;
         Ok(Import {
             source: Source { address: self.from, user: from_user, password: from_password, tls },
-            target: Target { config, nodes, credentials: self.login.credentials() },
+            target: Target { config, nodes, credentials },
             only: self.db.map(pair).transpose()?,
             mode,
             workers: self.connections.into(),

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use cluster::{Config, NodeId};
 use node::redis_client::Credentials;
 
+use crate::status::ClusterFile;
+
 #[derive(clap::Args)]
 pub struct LoginArgs {
     /// The user to log in as, if the cluster has users
@@ -26,6 +28,12 @@ pub struct LoginArgs {
 }
 
 impl LoginArgs {
+    /// The cluster as it is now, however old the file, and the login for [`node::redis_client::connect`].
+    pub fn locate(&self, file: &ClusterFile) -> anyhow::Result<(Config, Credentials)> {
+        let credentials = self.credentials();
+        Ok((node::news::locate_as(&file.path(), &credentials)?, credentials))
+    }
+
     pub fn credentials(&self) -> Credentials {
         let login = self.password.clone().map(|password| (self.user.clone(), password));
         let certificate = self.cert.clone().zip(self.key.clone());

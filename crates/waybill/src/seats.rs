@@ -74,8 +74,8 @@ impl Drain {
     }
 
     fn vacate(self, accepts_risk: bool) -> Result<()> {
-        let (began, config) = (Instant::now(), locate(&self.cluster.path())?);
-        let (credentials, name) = (self.login.credentials(), &self.node);
+        let (began, name) = (Instant::now(), &self.node);
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         let tell = |step| println!("{:5.1} s  {step}", began.elapsed().as_secs_f64());
         let holder = node::seats::vacate(&config, &credentials, name, accepts_risk, tell)?;
         println!(

@@ -52,6 +52,9 @@ pub struct Remove {
     /// Shards that `waybill rebalance --drain` has emptied. They are closed for good
     #[arg(value_name = "SHARD,...", value_delimiter = ',', required = true)]
     shards: Vec<ShardId>,
+    /// Remove a closed shard though its history cannot be copied, since its nodes are gone for good
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     login: LoginArgs,
 }
@@ -119,7 +122,8 @@ impl Remove {
         let (old, running) = init::load_to_revise(&self.config)?;
         let is_staying = |shard| !self.shards.contains(&shard);
         ensure!(old.shard_ids().any(is_staying), "a cluster needs at least one shard");
-        let close = || rebalance::close(&running, &self.login.credentials(), &self.shards);
+        let credentials = self.login.credentials();
+        let close = || rebalance::close(&running, &credentials, &self.shards, self.accept_loss);
         let new = init::remove_shards(&self.config, &old, &self.shards, close)?;
         println!("Wrote revision {}, which removes {}.", new.revision, words::shards(&self.shards));
         println!("\nSend it to the nodes, with `waybill apply`.");

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, bail, ensure};
 use cluster::{Config, ShardId};
 use monitor::{Levels, words};
 use node::http::{SURVEY_TIMEOUT, survey};
+use node::news::Relay;
 use node::news::message::Ask;
-use node::news::{Relay, locate};
 
 use crate::fleet::{Roll, list, machines};
 use crate::login::LoginArgs;
@@ -31,7 +31,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) = (locate(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         node::raise_file_limit();
         let nodes = Vec::from_iter(config.node_ids());
         let levels = Levels::new(&config, &survey(&config, &nodes, SURVEY_TIMEOUT)?);

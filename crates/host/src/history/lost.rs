@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
-use cluster::{Config, Database, JobRoute, ShardId, SlotSet};
+use cluster::{Config, Database, JobRoute, ShardId};
 use order::Time;
 
 use super::Span;
@@ -149,10 +149,9 @@ impl Watch {
                 None => Vec::new(),
             };
             // Otherwise a queue could have been on its way from a shard that answered late to one that answered early.
-            let owned = takes.iter().fold(SlotSet::default(), |all, it| all.union(&it.owned));
             let has_stayed =
                 takes.iter().zip(&traces).all(|(first, then)| first.owned == then.owned);
-            if traces.is_empty() || has_stayed && owned == SlotSet::all() {
+            if has_stayed && Found::unowned_slots(takes.iter()).is_empty() {
                 let ids = &mut HashSet::new();
                 shards.iter().zip(&takes).for_each(|(&shard, it)| self.add_takes(shard, it, ids));
                 self.add_known_losses(&takes);
@@ -164,7 +163,7 @@ impl Watch {
                 return Ok(self.judge(&traces, &takers));
             }
         }
-        Err("some slots are changing hands, or have no owner".into())
+        Err("some slots are changing hands, have no owner, or are in a shard that the cluster file lacks".into())
     }
 
     pub fn losses(&self) -> Losses {
@@ -457,6 +456,17 @@ mod tests {
             watch.add_known_losses(&found);
             watch.add_traces(&found);
             assert_eq!(watch.judge(&found, &Takers::default()).lost, [(take.time, take.id)]);
+        }
+    }
+
+    #[test]
+    fn no_verdict_is_given_while_some_slots_are_in_no_answer() {
+        let text = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = '.'\nshards = [0]\n\
+            client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+        let config = Config::parse(text).unwrap();
+        for (owned, is_whole) in [(cluster::SlotSet::all(), true), ((0..99).into(), false)] {
+            let ask: Ask = &mut |_, _| vec![Ok(Found { owned: owned.clone(), ..Found::default() })];
+            assert_eq!(Watch::default().look(&config, ask).is_ok(), is_whole);
         }
     }
 

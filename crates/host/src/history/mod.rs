@@ -24,8 +24,10 @@ mod search;
 mod settlements;
 mod sightings;
 mod takers;
+mod takes;
 #[cfg(test)]
 mod tests;
+mod undone;
 
 use std::cmp::Reverse;
 use std::io;
@@ -44,6 +46,7 @@ pub use self::query::{Find, Found, LedgerKey, Legacy, Query, Question, Removal, 
 pub use self::search::View;
 pub use self::settlements::Settlements;
 pub use self::sightings::{Sighted, sightings};
+use self::undone::Undone;
 use crate::storage::Restarted;
 
 /// So many bytes of records may wait for the disk.
@@ -80,6 +83,8 @@ struct Inbox {
     unbroken_since: Time,
     /// The peers have been asked for all gaps up to this time.
     copied_through: Time,
+    /// The time at which the replica first caught up after its start.
+    first_current: Option<Time>,
     data_bytes: u64,
     status: Status,
     outages: Outages,
@@ -91,6 +96,7 @@ pub struct History {
     config: Option<Mutex<Config>>,
     inbox: Mutex<Inbox>,
     files: Mutex<Files>,
+    undone: Mutex<Undone>,
 }
 
 impl History {
@@ -106,7 +112,8 @@ impl History {
         let files = Mutex::new(Files::open(&disk, through)?);
         let inbox =
             Mutex::new(Inbox { applied: through, unbroken_since: through, ..Inbox::default() });
-        let history = History { disk, config: Some(config.into()), inbox, files };
+        let undone = Undone::read(&disk)?.into();
+        let history = History { disk, config: Some(config.into()), inbox, files, undone };
         history.write()?;
         Ok(history)
     }
@@ -118,7 +125,15 @@ impl History {
     /// Opens a folder to search it, whether or not a node is using it.
     pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<History> {
         let files = Mutex::new(Files::inspect(&disk)?);
-        Ok(History { disk, config: None, inbox: Mutex::default(), files })
+        let undone = Undone::read(&disk)?.into();
+        Ok(History { disk, config: None, inbox: Mutex::default(), files, undone })
+    }
+
+    /// Call it on a folder that was set aside, before it is put back. The time since its last record becomes a gap.
+    pub fn note_undo(disk: Arc<dyn Disk>) -> io::Result<()> {
+        // The gap of a folder that cannot be read reaches back to the beginning.
+        let after = Files::inspect(&disk).map_or(Time::ZERO, |mut it| it.own().through);
+        Undone::begin(&disk, after)
     }
 
     /// Takes the replica's new records, without touching the disk. Call it in each turn, before the replica's
@@ -128,7 +143,12 @@ impl History {
             return false;
         }
         let (batches, applied) = replica.take_history();
-        self.inbox().outages.observe(replica);
+        let (order, mut inbox) = (replica.order(), self.inbox());
+        inbox.outages.observe(replica);
+        if inbox.first_current.is_none() && order.is_caught_up() && order.hears_majority() {
+            inbox.first_current = Some(order.applied_time());
+        }
+        drop(inbox);
         self.accept(batches, applied, replica.used_bytes() as u64)
     }
 
@@ -165,12 +185,15 @@ impl History {
     /// Writes the records that wait. Those that an error hits are dropped, and the history can go on.
     pub fn write(&self) -> io::Result<()> {
         let files = &mut *self.files();
-        let (batches, data_bytes) = {
+        let (batches, data_bytes, first_current) = {
             let inbox = &mut *self.inbox();
             (inbox.bytes, files.own().through) = (0, files.own().through.max(inbox.applied));
-            (std::mem::take(&mut inbox.batches), inbox.data_bytes)
+            (std::mem::take(&mut inbox.batches), inbox.data_bytes, inbox.first_current)
         };
         let (mut outcome, mut dropped_bytes) = (self.limit(files, data_bytes), 0);
+        if let Some(time) = first_current {
+            outcome = outcome.and(self.undone().end(&self.disk, time));
+        }
         for (index, segments) in files.own().series.iter_mut().enumerate() {
             for (span, records) in blocks(&batches, index) {
                 if let Err(error) = segments.append(span, &records) {
@@ -179,11 +202,12 @@ impl History {
                 }
             }
         }
+        let undone = self.last_undone(Span { after: 0, through: files.own().through.nanos() });
         let whole_after = Series::ALL.map(|series| {
             let gaps = files
                 .iter()
                 .flat_map(|(_, it)| it.series[series as usize].gaps(it.through.nanos()));
-            Time::from_nanos(gaps.map(|gap| gap.through).max().unwrap_or(0))
+            Time::from_nanos(gaps.chain(undone).map(|gap| gap.through).max().unwrap_or(0))
         });
         let (bytes, legacies) = (files.bytes(), files.legacies().count());
         let status = &mut self.inbox().status;
@@ -257,7 +281,21 @@ impl History {
     pub fn lend(&self, want: Want) -> Option<Part> {
         // What cannot be written is a gap here too, and so is not lent.
         let _ = self.write();
-        self.read_last_of((want.legacy, *Series::ALL.get(want.series as usize)?), want.span)
+        let (series, mut span) = (*Series::ALL.get(want.series as usize)?, want.span);
+        loop {
+            let mut part = self.read_last_of((want.legacy, series), span)?;
+            match self.last_undone(part.span).filter(|_| want.legacy.is_none()) {
+                Some(gap) if gap.through == part.span.through => span.through = gap.after,
+                gap => {
+                    part.span.after = gap.map_or(part.span.after, |it| it.through);
+                    return Some(part);
+                }
+            }
+        }
+    }
+
+    fn last_undone(&self, within: Span) -> Option<Span> {
+        self.undone().within(within).max_by_key(|it| it.through)
     }
 
     /// The latest part of a span that can be read.
@@ -289,6 +327,10 @@ impl History {
 
     fn inbox(&self) -> MutexGuard<'_, Inbox> {
         self.inbox.lock().expect("no holder panics")
+    }
+
+    fn undone(&self) -> MutexGuard<'_, Undone> {
+        self.undone.lock().expect("no holder panics")
     }
 
     fn files(&self) -> MutexGuard<'_, Files> {

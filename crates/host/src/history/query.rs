@@ -124,7 +124,7 @@ pub struct Found {
     #[prost(bool, tag = "3")]
     pub is_behind: bool,
     #[prost(message, required, tag = "4")]
-    pub(super) owned: SlotSet,
+    pub owned: SlotSet,
     /// When the shard last gained or lost a slot.
     #[prost(message, required, tag = "5")]
     pub owned_since: Time,
@@ -241,6 +241,11 @@ impl Query {
 }
 
 impl Found {
+    /// The slots that none of these answers' shards owns. If there are any, a shard may not have been asked.
+    pub fn unowned_slots<'a>(answers: impl Iterator<Item = &'a Found>) -> SlotSet {
+        answers.fold(SlotSet::all(), |rest, it| rest.difference(&it.owned))
+    }
+
     /// Present if a shard has been removed, and none of these answers has its legacy. Slots last moved at that time,
     /// so none of its records is later.
     pub fn lack_removed_shard<'a>(

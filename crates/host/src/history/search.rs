@@ -20,6 +20,7 @@ use super::query::{
     Find, Found, LedgerKey, Note, Query, Question, Removal, Sighting, Trace, Trail,
 };
 use super::sightings::{job_in_any_database, likenesses};
+use super::takes::can_take;
 use super::{History, Span};
 
 /// A search of one series ends with the block in which it has found this much.
@@ -69,6 +70,12 @@ impl History {
         let oldest = query.within_ms.map_or(Time::ZERO, |it| found.now - Duration::from_millis(it));
         let through = query.through.map_or(through, |it| it.min(through));
         let span = Span { after: query.after.max(oldest).nanos(), through: through.nanos() };
+        // No envelope need have come since an undo, so its gap may lie beyond the last.
+        let asked = Span { through: query.through.unwrap_or(found.now).nanos(), ..span };
+        if let Some(gap) = self.last_undone(asked) {
+            found.gaps.push(gap);
+            found.settled_after = Time::from_nanos(gap.through);
+        }
         match query.question.as_ref().ok_or("this release does not know that question")? {
             Question::Find(find) => {
                 let keys = Keys { query, patterns: find.keys.iter().map(Vec::as_slice).collect() };
@@ -321,7 +328,8 @@ struct Takes(Identity);
 impl Collector for Takes {
     fn add(&self, record: &Record, found: &mut Found) -> f64 {
         // An item that one command moves is never in a client's hands alone.
-        if record.moved_to.is_none() {
+        if record.moved_to.is_none() && (record.event == Event::Flushed || can_take(record.command))
+        {
             let may_have_twin = matches!(record.event, Event::Removed(origin, item) if self.0.may_have_twin(origin.value(item)));
             let mut take = trail_of(&self.0, record, found);
             if let Some(take) = take.as_mut().filter(|_| may_have_twin) {

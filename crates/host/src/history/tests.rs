@@ -110,3 +110,25 @@ fn an_empty_history_awaits_a_copy_from_when_its_replica_takes_a_peers_state() {
     apply(&history, 72, vec![7], 0);
     assert_eq!(history.uncopied(), None);
 }
+
+#[test]
+fn the_time_of_an_undone_restore_is_a_gap_that_no_peer_is_lent_and_no_restart_forgets() {
+    let disk = SimulatedDisk::default();
+    let before = history_on(&disk);
+    (1..=5).for_each(|stamp| apply(&before, stamp, vec![7], 0));
+    before.sync().unwrap();
+    History::note_undo(Arc::new(disk.clone())).unwrap();
+    for first_current in [8, 10] {
+        let history = history_on(&disk);
+        (1..=10).for_each(|stamp| apply(&history, stamp, vec![7], 0));
+        history.inbox().first_current = Some(Time::from_nanos(first_current));
+        let query = Query { after: Time::ZERO, ..Query::for_nothing() };
+        assert_eq!(history.search(&query, None).unwrap().gaps, [Span { after: 5, through: 8 }]);
+
+        let rebuilt = history_on(&SimulatedDisk::default());
+        rebuilt.accept(Vec::new(), Time::from_nanos(10), 0);
+        rebuilt.write().unwrap();
+        rebuilt.fill_from(|want| Ok(history.lend(want))).unwrap();
+        assert!(rebuilt.wants().iter().map(|it| it.span).eq([Span { after: 5, through: 8 }; 3]));
+    }
+}

@@ -171,7 +171,7 @@ pub struct Reply {
     pub(super) call_sent: u64,
     /// The seat and generation of the holder that replies.
     #[prost(uint32, tag = "2")]
-    pub(super) seat: u32,
+    pub seat: u32,
     #[prost(uint32, tag = "3")]
     pub(super) generation: u32,
     /// It has settled, and all its replicas serve.

@@ -92,6 +92,15 @@ impl<W: Write> Rdb<W> {
         self.value(Some(listed.key), listed.contents)
     }
 
+    /// Adds a list that is in no keyspace.
+    pub fn add_list(&mut self, key: &[u8], items: &[String]) -> Result<()> {
+        if self.database.replace(Database::ZERO) != Some(Database::ZERO) {
+            self.bytes(&[SELECT, 0])?;
+        }
+        let names = items.iter().map(|it| crate::Name::Plain(it.as_bytes()));
+        self.value(Some(key), Contents::List((items.len(), Box::new(names))))
+    }
+
     pub fn add_library(&mut self, source: &[u8]) -> Result<()> {
         self.bytes(&[LIBRARY])?;
         self.string(source)

@@ -238,6 +238,15 @@ impl State {
         Some(Time::from_nanos(self.tables.ageing.time_of(age.nanos())))
     }
 
+    /// Turns the reply of an [`Origin::put_back`] into an error, if a newer value has kept its item out.
+    pub(super) fn judge_put_back(&self, args: &[Bytes], reply: Reply) -> Reply {
+        let can_be_kept_out = args[0] == "setnx" || args[0] == "hsetnx";
+        if can_be_kept_out && reply == Reply::Integer(0) && self.level().reaches(Level::FOURTH) {
+            return keyspace::errors::NEWER_VALUE;
+        }
+        reply
+    }
+
     /// Takes an entry off the ledger.
     pub(super) fn settle_entry(
         &mut self,
@@ -271,6 +280,7 @@ impl State {
                 args.insert(2, depth.to_string().into());
                 self.execute_unless_held(keyspace::push_behind(left), &args, context)
             };
+            let reply = self.judge_put_back(&args, reply);
             if reply.is_error() {
                 return reply;
             }

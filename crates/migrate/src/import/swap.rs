@@ -135,7 +135,8 @@ pub fn delete(target: &mut Connection, keys: &[Bytes]) -> Result<()> {
 fn delete_watched(target: &mut Connection, key: &[u8]) -> Result<()> {
     target.call(&[b"WATCH", key])?;
     let mut transaction = Transaction::open(target, key);
-    transaction.send(&[b"DEL", key]);
+    // The items of a deleted schedule would pass for a scheduler's take, and those of an expired one do not.
+    transaction.send(&[b"PEXPIREAT", key, b"1"]);
     let replies = transaction.commit().outcome(target)?.map_err(not_deleted)?;
     if replies.is_empty() { Err(not_deleted("something is writing it".into())) } else { Ok(()) }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cluster::{NodeId, ShardId};
-use gateway::{ClientId, Search};
+use gateway::{ClientId, Search, Searched};
 use host::history::{Found, Query, Question};
 use prost::Message;
 use resp::Reply;
@@ -52,9 +52,10 @@ impl Searches {
         }
         let on_thread = finish.clone();
         let work = move || {
-            on_thread(match search.shard {
-                Some(shard) => run(&identity, shard, search).map(|it| it.encode_to_vec()),
-                None => relay::carry_out(&desk, search.query),
+            on_thread(match search.searched {
+                Searched::History(it) => run(&identity, it, search).map(|it| it.encode_to_vec()),
+                Searched::Machines => relay::carry_out(&desk, search.query),
+                Searched::News => Ok(desk.public_news().into()),
             })
         };
         if let Err(error) = thread::Builder::new().name("search".into()).spawn(work) {

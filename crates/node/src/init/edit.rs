@@ -9,6 +9,7 @@ use cluster::Config;
 use toml_edit::{DocumentMut, value};
 
 use crate::news::{OwnFile, locate_from};
+use crate::redis_client::Credentials;
 
 pub struct Edit {
     /// It is read as revision 0, so that it needs no `founding_shards`, and yields to the file in force.
@@ -41,10 +42,10 @@ impl Edit {
     }
 
     /// Where the running cluster is. The machines that this edit bans are listed, and count as banned.
-    pub fn locate(&self) -> Result<Config> {
+    pub fn locate(&self, credentials: &Credentials) -> Result<Config> {
         let mut own = self.own.clone();
         let banned = std::mem::take(&mut own.config.security.banned);
-        let mut config = locate_from(&own)?;
+        let mut config = locate_from(&own, Some(credentials))?;
         config.security.banned.extend(banned);
         Ok(config)
     }

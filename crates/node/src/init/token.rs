@@ -65,7 +65,7 @@ impl Invitation {
     /// It changes no file, and the cluster need not run.
     pub fn issue(self, path: &Path) -> Result<Token> {
         let own = OwnFile::read(path)?;
-        let config = locate_from(&own)?;
+        let config = locate_from(&own, None)?;
         let node = self.contact(&config)?;
         let read = |path: &Path| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))

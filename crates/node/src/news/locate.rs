@@ -1,17 +1,22 @@
-//! Finds a running cluster from a file that may be out of date. This needs no login, and learns no secret.
+//! Finds a running cluster from a file that may be out of date. It learns no secret.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Instant;
 
 use anyhow::Result;
 use cluster::{Config, Contact, Edition, News};
 use prost::Message;
 use rand::seq::SliceRandom;
+use resp::Reply;
 
 use super::OwnFile;
-use crate::http::ask_any;
+use crate::http::{SURVEY_TIMEOUT, ask_any};
+use crate::redis_client::{self, Credentials, is_about_login};
 
-/// The answer to `GET /news`.
+/// The answer to `GET /news` and `WB.NEWS`.
 #[derive(Message)]
 struct Public {
     #[prost(string, tag = "1")]
@@ -26,15 +31,30 @@ struct Public {
 
 /// The cluster file at `path`, brought up to date by the machines that answer first: its settings, its nodes, and who
 /// holds each seat. The users, the paths and the archive stay this file's, and so do its bans. If none answers, so does all the rest.
+///
+/// It asks only at HTTP ports, so it is for the subcommands that can do nothing without those.
 pub fn locate(path: &Path) -> Result<Config> {
-    locate_from(&OwnFile::read(path)?)
+    locate_from(&OwnFile::read(path)?, None)
 }
 
-pub(crate) fn locate_from(own: &OwnFile) -> Result<Config> {
-    let found = gather(own)?;
+/// The same for a subcommand that logs in. If too few machines answer at their HTTP ports, it asks at client ports.
+pub fn locate_as(path: &Path, credentials: &Credentials) -> Result<Config> {
+    locate_from(&OwnFile::read(path)?, Some(credentials))
+}
+
+pub(crate) fn locate_from(own: &OwnFile, credentials: Option<&Credentials>) -> Result<Config> {
+    let mut search = Search { own, found: Public::default(), heard: Vec::new() };
+    search.ask_at_http_ports()?;
+    if let Some(credentials) = credentials {
+        search.ask_at_client_ports(credentials)?;
+    }
+    update(own, &search.found)
+}
+
+fn update(own: &OwnFile, found: &Public) -> Result<Config> {
     let (text, mut config) = own.in_force(None, &found.news)?;
     config.applied_users_digest = found.users_digest.filter(|_| text != own.text);
-    // This port has no TLS, so it has no say in whether a password is sent in the clear or to a banned node, or in
+    // The HTTP port has no TLS, so it has no say in whether a password is sent in the clear or to a banned node, or in
     // which store is asked with which keys.
     config.backup = own.config.backup.clone();
     config.security.banned.extend_from_slice(&own.config.security.banned);
@@ -56,21 +76,82 @@ pub(super) fn are_enough(own: &OwnFile, news: &News, heard: &[Contact]) -> bool 
     BTreeSet::from_iter(places).len() >= 2
 }
 
-fn gather(own: &OwnFile) -> Result<Public> {
-    let mut machines = own.config.contacts();
-    machines.shuffle(&mut rand::rng());
-    let (mut all, mut heard) = (Public::default(), Vec::new());
-    let addresses = machines.iter().filter_map(|it| it.http.clone()).collect();
-    ask_any(&own.config, addresses, "/news", |address, body| {
-        let told = Public::decode(body).ok().filter(|it| it.cluster == own.config.cluster)?;
-        all.news.merge(&told.news);
-        if told.news.file == all.news.file {
-            all.users_digest = told.users_digest;
+struct Search<'a> {
+    own: &'a OwnFile,
+    /// All that the machines in `heard` have told.
+    found: Public,
+    heard: Vec<Contact>,
+}
+
+impl Search<'_> {
+    fn has_enough(&self) -> bool {
+        are_enough(self.own, &self.found.news, &self.heard)
+    }
+
+    fn take_in(&mut self, machine: &Contact, answer: &[u8]) {
+        let Ok(told) = Public::decode(answer) else { return };
+        if told.cluster == self.own.config.cluster {
+            self.found.news.merge(&told.news);
+            if told.news.file == self.found.news.file {
+                self.found.users_digest = told.users_digest;
+            }
+            self.heard.push(machine.clone());
         }
-        heard.extend(machines.iter().find(|it| it.http.as_ref() == Some(address)).cloned());
-        are_enough(own, &all.news, &heard).then_some(())
-    })?;
-    Ok(all)
+    }
+
+    fn ask_at_http_ports(&mut self) -> Result<()> {
+        let mut machines = self.own.config.contacts();
+        machines.shuffle(&mut rand::rng());
+        let addresses = machines.iter().filter_map(|it| it.http.clone()).collect();
+        let asked = ask_any(&self.own.config, addresses, "/news", |address, body| {
+            self.take_in(machines.iter().find(|it| it.http.as_ref() == Some(address))?, &body);
+            self.has_enough().then_some(())
+        });
+        asked.map(drop)
+    }
+
+    /// Each round asks one machine of each region, also of those that it has only just learnt of.
+    fn ask_at_client_ports(&mut self, credentials: &Credentials) -> Result<()> {
+        let mut asked = BTreeSet::from_iter(self.heard.iter().map(|it| it.name.clone()));
+        let began = Instant::now();
+        while !self.has_enough() && began.elapsed() < 2 * SURVEY_TIMEOUT {
+            let config = Arc::new(update(self.own, &self.found)?);
+            let mut unasked = config.contacts();
+            unasked.retain(|it| !asked.contains(&it.name));
+            unasked.shuffle(&mut rand::rng());
+            let round = BTreeMap::from_iter(unasked.into_iter().map(|it| (it.region.clone(), it)));
+            if round.is_empty() {
+                break;
+            }
+            let (sender, answers) = mpsc::channel();
+            for machine in round.into_values() {
+                asked.insert(machine.name.clone());
+                let (config, credentials, sender) =
+                    (config.clone(), credentials.clone(), sender.clone());
+                thread::Builder::new().name("news-call".into()).spawn(move || {
+                    let client = redis_client::connect_within(
+                        &config,
+                        &machine,
+                        &credentials,
+                        SURVEY_TIMEOUT,
+                    );
+                    _ = sender.send((client.and_then(|mut it| it.call_ok(&["WB.NEWS"])), machine));
+                })?;
+            }
+            drop(sender);
+            while !self.has_enough()
+                && let Ok((answer, machine)) = answers.recv_timeout(SURVEY_TIMEOUT)
+            {
+                match answer {
+                    Ok(Reply::Bulk(answer)) => self.take_in(&machine, &answer),
+                    // The subcommand will meet this too, and say so.
+                    Err(why) if is_about_login(&why.to_string()) => return Ok(()),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 /// What it takes to find the nodes, and the numeric settings that their reports show anyway.

@@ -11,13 +11,14 @@ use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use client::Client;
 use cluster::{Config, NodeId};
+use host::HANDSHAKE_TIMEOUT;
 use prost::Message;
 use resp::Reply;
 
 use super::Desk;
 use super::message::{Answer, Ask, Request, Response};
 use crate::http::{SURVEY_TIMEOUT, ask_any};
-use crate::redis_client::{self, Credentials};
+use crate::redis_client::{self, Credentials, is_about_login};
 
 /// A request is cut into arguments of this size, so that a low `limits.max_value` does not stop it.
 pub const PIECE_BYTES: usize = 64;
@@ -160,8 +161,6 @@ impl<'a> Relay<'a> {
 
     /// Sends any command. It fails if no node answers, or if the login does not suffice.
     pub fn call(&mut self, command: &[impl AsRef<[u8]>]) -> Result<Reply> {
-        let is_about_login =
-            |it: &str| ["NOAUTH", "NOPERM", "WRONGPASS"].iter().any(|code| it.starts_with(code));
         let mut tries_left = self.seats.len().min(4 * self.config.regions().len());
         let mut hung_up = BTreeSet::new();
         loop {
@@ -195,11 +194,9 @@ impl<'a> Relay<'a> {
         let client = match self.client.take() {
             Some(client) => client,
             None => {
+                let (node, timeout) = (self.config.holder(self.seats[0]).node, HANDSHAKE_TIMEOUT);
                 let mut client =
-                    redis_client::connect(self.config, self.seats[0], self.credentials)?;
-                // Without a login, a long command would only get an error about its length.
-                client.set_timeout(host::HANDSHAKE_TIMEOUT)?;
-                client.call_ok(&["PING"])?;
+                    redis_client::connect_within(self.config, &node, self.credentials, timeout)?;
                 // A large fleet's file takes a while to reach every machine.
                 let sending = Duration::from_secs(self.seats.len() as u64 / 20);
                 client.set_timeout(crate::net::IO_TIMEOUT + sending)?;
@@ -234,7 +231,8 @@ mod tests {
         thread::spawn(move || {
             for reply in ["", "-NOAUTH Authentication required.\r\n"] {
                 let mut socket = listener.accept().unwrap().0;
-                socket.read_exact(&mut [0; "*1\r\n$4\r\nPING\r\n".len()]).unwrap();
+                let opening = "*1\r\n$9\r\nREADWRITE\r\n*2\r\n$7\r\nWB.HOLD\r\n$1\r\n0\r\n";
+                socket.read_exact(&mut vec![0; opening.len()]).unwrap();
                 socket.write_all(reply.as_bytes()).unwrap();
             }
         });

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::{Config, Holder, Holders};
+use cluster::{Config, Holder, Holders, NodeId};
 use host::seats::{Call, Hindrance, Notice, Reply};
 use host::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 
@@ -117,7 +117,17 @@ pub fn vacate(
         );
         let reply_of = |name: &str| names.iter().position(|it| it == name).map(|it| &replies[it]);
         let stage = match successor.clone() {
-            Some(_) if holder.is_settled => return Ok(holder.clone()),
+            Some(_) if holder.is_settled => {
+                let Some(other) = other_seat(&mut relay, name, &order, &known, seat)? else {
+                    return Ok(holder.clone());
+                };
+                let other = config.nodes.get(other.0).map_or("another", |it| &it.name);
+                bail!(
+                    "{name} has left seat {}, but now holds seat {other}, so do not switch it off. Run \
+                     this again to free it",
+                    node.name
+                );
+            }
             Some(spare) => match reply_of(&spare) {
                 Some(reply) if reply.lacks_peers => Stage::Stranded(spare),
                 Some(_) => Stage::Starting(spare),
@@ -162,6 +172,22 @@ pub fn vacate(
         names.extend(successor.filter(|it| !names.contains(it)));
         thread::sleep(CONNECT_TIMEOUT / 4);
     }
+}
+
+/// A seat that the machine has taken since it `left` one. Its own word counts, and its peers' if it is silent.
+fn other_seat(
+    relay: &mut Relay,
+    name: &str,
+    order: &Ask,
+    known: &Holders,
+    left: NodeId,
+) -> Result<Option<NodeId>> {
+    let (_, answer) = relay.ask_all(&[name.into()], order.clone())?.remove(0);
+    let seat = match answer {
+        Ok(answer) => answer.into_seat().ok().map(|it| NodeId(it.seat as usize)),
+        Err(_) => known.iter().find(|it| it.node.name == name).map(Holder::seat),
+    };
+    Ok(seat.filter(|&it| it != left))
 }
 
 /// How far the spares have got with a seat to which none has been appointed.

@@ -54,12 +54,12 @@ impl Args {
         let bytes = |it: &OsString| Bytes::copy_from_slice(it.as_bytes());
         let pairs = Vec::from_iter(self.keys.iter().map(bytes).zip(names.iter().map(bytes)));
         let database = Database::new(self.db).context("the databases are numbered from 0 to 15")?;
-        let config = node::news::locate(&self.cluster.path())?;
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         let source = self.point.source(&self.from, Some(&config))?;
         let saved = Saved::open(&source)?;
         saved.check_cluster(&source)?;
         let nodes = crate::import::nodes_by_region(&config, None)?;
-        let target = Target { config, nodes, credentials: self.login.credentials() };
+        let target = Target { config, nodes, credentials };
         let restore =
             RestoreKeys { target, database, replace: self.replace, persist: self.persist };
         let (date, mut missed) = (crate::data::date(saved.date.nanos()), 0);

@@ -13,7 +13,7 @@ use cluster::{Config, Edition, EditionRank, Role, ShardId};
 use node::http::SURVEY_TIMEOUT;
 use node::init::{Edit, Numbered, REDO};
 use node::news::message::{Ask, Condition, File};
-use node::news::{NotAnAdmin, OVERTAKEN, Relay, locate, undone_by_first};
+use node::news::{NotAnAdmin, OVERTAKEN, Relay, undone_by_first};
 use wire::Claim;
 
 use super::access::check_access;
@@ -56,7 +56,7 @@ pub struct Apply {
 
 impl Show {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) = (locate(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         let text = file_in_force(&mut Relay::new(&config, &credentials)?)?.text;
         match io::stdout().write_all(text.as_bytes()).and_then(|()| io::stdout().flush()) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -73,7 +73,7 @@ fn file_in_force(relay: &mut Relay) -> Result<File> {
 impl Apply {
     pub fn run(self) -> Result<()> {
         let (edit, credentials) = (Edit::read(&self.cluster.path())?, self.login.credentials());
-        let config = edit.locate()?;
+        let config = edit.locate(&credentials)?;
         let mut relay = Relay::new(&config, &credentials)?;
         relay.avoid(&edit.config().security.banned);
         let File { text, latest, .. } = file_in_force(&mut relay)?;

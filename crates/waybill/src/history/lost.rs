@@ -106,7 +106,7 @@ impl Args {
         let route =
             JobRoute { from, into, id: self.id.clone(), id_pattern: self.id_pattern.clone() };
         route.id_regex().context("--id-pattern is no regular expression")?;
-        let shards = Shards::connect(&self.scope)?;
+        let shards = self.scope.connect()?;
         let mut outcome =
             self.judge(route.clone(), &shards).context("cannot tell which jobs are lost")?;
         if let Some(ids) = &self.put_back {
@@ -181,7 +181,7 @@ impl Args {
         }
         let mut objections = Vec::new();
         if self.grace.is_none() && !lost.is_empty() {
-            let stalled = outages::stalled(shards);
+            let stalled = outages::stalled(shards, &lost);
             // An outage may have ended only just before its nodes were asked.
             if self.put_back.is_some() {
                 std::thread::sleep(grace);
@@ -215,6 +215,13 @@ impl Args {
         let ask: Ask = &mut |all, query| ask_each(shards, all, query);
         let sighted = sightings((route, &self.ignore), lost, &shards.config, ask);
         let mut objections = Vec::new();
+        let deleted = Vec::from_iter(lost.iter().filter(|it| it.may_be_no_take()));
+        objections.extend(deleted.first().map(|Removal { id, command, .. }| {
+            format!(
+                "{} went with a whole key, such as {id:016x} by {command}, so no scheduler may have had them. Add --accept-risk if they are still to run.",
+                jobs(deleted.len())
+            )
+        }));
         for (key, Sighted { same, changed, is_trimmed }) in sighted.map_err(Error::msg)? {
             let key = key.escape_ascii();
             objections.extend(same.first().map(|id| {
@@ -284,7 +291,9 @@ impl Outcome {
         }
         let since = whole_since.map(|it| format!(" since {}", print::date(it))).unwrap_or_default();
         match taken {
-            0 => println!("No job has left {from}{since}."),
+            0 => println!(
+                "No job has been taken from {from}{since}. Those that were leased or moved to another key do not count."
+            ),
             _ => println!(
                 "{} left {from}{since}: {} lost, {in_flight} in flight.",
                 jobs(taken),

@@ -19,7 +19,7 @@ use cluster::{Config, Database};
 use host::history::{Find, Found, History, Query, Question, Settlements};
 
 use self::settle::Settlement;
-use self::shards::Shards;
+use self::shards::{Answers, Shards};
 use crate::login::LoginArgs;
 use crate::status::{CANNOT_TELL, ClusterFile};
 
@@ -45,6 +45,12 @@ struct Scope {
     node: Option<String>,
     #[command(flatten)]
     login: LoginArgs,
+}
+
+impl Scope {
+    fn connect(&self) -> Result<Shards> {
+        Shards::connect(&self.cluster, &self.login, self.node.as_deref())
+    }
 }
 
 #[derive(clap::Args)]
@@ -80,7 +86,7 @@ impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let Scope { db, since, json, ref login, .. } = self.scope;
         if !self.put_back.is_empty() {
-            let shards = Shards::connect(&self.scope)?;
+            let shards = self.scope.connect()?;
             settle::settle(&shards, &self.put_back, Query::default(), Settlement::PutBack)?
                 .print(json);
             return Ok(ExitCode::SUCCESS);
@@ -100,33 +106,38 @@ impl Args {
             ..Query::default()
         };
         let mut doubts = Vec::new();
-        let answers = match &self.folders[..] {
+        let answers: Vec<_> = match &self.folders[..] {
             [] => {
-                let shards = Shards::connect(&self.scope)?;
+                let shards = self.scope.connect()?;
                 let answers = shards.find(&query);
+                let shortfalls = answers.shortfalls().into_iter();
+                doubts.extend(shortfalls.map(|it| format!("items may be missing, since {it}")));
                 doubts.extend(doubt_of_removed_shards(&answers, &shards.config, since));
+                let answers = answers.0.into_iter();
                 answers
+                    .filter_map(|(shard, it)| Some((format!("shard {shard}"), it.ok()?)))
+                    .collect()
             }
             folders => folders.iter().map(|it| read_folder(it, &query)).collect::<Result<_>>()?,
         };
-        show(&answers, find.limit as usize, is_json);
-        doubts.extend(answers.iter().filter_map(|(name, found)| doubt(name, found)));
+        doubts.extend(answers.iter().filter_map(|(name, found)| gap(name, found)));
+        show(&answers, find.limit as usize, is_json, doubts.is_empty());
         doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
         Ok(if doubts.is_empty() { ExitCode::SUCCESS } else { CANNOT_TELL.into() })
     }
 }
 
-fn read_folder(folder: &Path, query: &Query) -> Result<(String, Result<Found>)> {
+fn read_folder(folder: &Path, query: &Query) -> Result<(String, Found)> {
     let name = folder.display().to_string();
     ensure!(folder.is_dir(), "{name} is no folder; to search for a text, use --find");
     let history = History::inspect(Arc::new(store::RealDisk::new(folder)?));
     let history = history.with_context(|| format!("cannot read a history in {name}"))?;
-    Ok((name, query.find_all(|query| history.search(query, None).map_err(anyhow::Error::msg))))
+    Ok((name, query.find_all(|query| history.search(query, None).map_err(anyhow::Error::msg))?))
 }
 
 /// Each answer comes with the name of its shard or folder.
-fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) {
-    let all = || answers.iter().filter_map(|(_, found)| found.as_ref().ok());
+fn show(answers: &[(String, Found)], limit: usize, is_json: bool, is_whole: bool) {
+    let all = || answers.iter().map(|(_, found)| found);
     let settled = Settlements::among(all());
     let mut removals = Vec::from_iter(all().flat_map(|it| &it.removals));
     removals.sort_by_key(|it| (it.time, it.index, it.id));
@@ -134,6 +145,7 @@ fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) {
     let shown = &removals[removals.len().saturating_sub(limit)..];
     match is_json {
         true => print::json_lines(shown, &settled),
+        false if shown.is_empty() && !is_whole => anstream::println!("No such item was found."),
         false if shown.is_empty() => anstream::println!("The history has no such item."),
         false => print::table(shown, &settled),
     }
@@ -147,11 +159,11 @@ fn show(answers: &[(String, Result<Found>)], limit: usize, is_json: bool) {
 }
 
 fn doubt_of_removed_shards(
-    answers: &[(String, Result<Found>)],
+    answers: &Answers,
     config: &Config,
     since: Option<Duration>,
 ) -> Option<String> {
-    let mut all = answers.iter().filter_map(|(_, found)| found.as_ref().ok());
+    let mut all = answers.current();
     let end = Found::lack_removed_shard(all.clone(), config)?;
     // After a restore, every shard's history begins later than that.
     let reaches_back =
@@ -163,18 +175,9 @@ fn doubt_of_removed_shards(
     ))
 }
 
-/// Why an answer may lack items, other than that they are too old.
-fn doubt(name: &str, found: &Result<Found>) -> Option<String> {
-    let found = match found {
-        Ok(found) => found,
-        Err(why) => {
-            return Some(format!("{name} did not answer, so its items are missing: {why:#}"));
-        }
-    };
+/// Present if the answer lacks items that are not too old for the history.
+fn gap(name: &str, found: &Found) -> Option<String> {
     let date = |time| print::date(found.calendar.date(time));
-    if found.is_behind {
-        return Some(format!("{name} is not up to date, so its latest items may be missing"));
-    }
     (found.whole_after() > found.beginning().unwrap_or_default())
         .then(|| format!("the history of {name} has a gap before {}", date(found.whole_after())))
 }

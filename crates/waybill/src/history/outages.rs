@@ -3,34 +3,52 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
-use cluster::NodeId;
+use cluster::{Config, Contact};
+use host::history::Removal;
 use monitor::report::{Activity, Replica, Report};
-use node::http::{SURVEY_TIMEOUT, survey};
+use node::backup::in_parallel;
+use node::http::{SURVEY_TIMEOUT, survey_named};
+use node::redis_client;
 
 use super::shards::Shards;
 
-/// The nodes that are silent, cut off, or slow to finish a write. A scheduler may push through any of them. A node whose
-/// process has ended has closed its connections, so nothing waits there.
-pub fn stalled(shards: &Shards) -> BTreeSet<String> {
+/// The machines that are silent, cut off, or slow to finish a write. A scheduler may push through any of them. One whose
+/// process has ended, or that runs as a spare, has closed its connections, so nothing waits there.
+pub fn stalled(shards: &Shards, lost: &[Removal]) -> BTreeSet<String> {
     let config = &shards.config;
-    let nodes = Vec::from_iter(config.node_ids());
-    let reports = survey(config, &nodes, SURVEY_TIMEOUT).unwrap_or_default();
-    let is_stalled = |node: NodeId| match reports.get(node.0) {
-        Some(Ok(report)) if report.activity == Activity::Recovering => false,
-        Some(Ok(report @ Report { activity, gateway, .. })) => {
+    let machines = may_have_clients(config, lost);
+    let names = Vec::from_iter(machines.iter().map(|it| it.name.clone()));
+    let answers = survey_named(config, &names, SURVEY_TIMEOUT).unwrap_or_default();
+    let reports = answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+    let is_stalled = |machine: &Contact| match reports.clone().find(|it| it.node == machine.name) {
+        Some(Report { activity: Activity::Recovering | Activity::Spare, .. }) => false,
+        // It has yet to hear that it has been replaced.
+        Some(_) if config.seat_of(&machine.name, None).is_none() => true,
+        Some(report @ Report { activity, gateway, .. }) => {
             let lacks_some = gateway.writable_shards < gateway.shards;
             *activity == Activity::Stalled
-                || is_cut_off(report, reports.iter().flatten())
+                || is_cut_off(report, reports.clone())
                 || gateway.has_waiting_writes.unwrap_or(lacks_some)
         }
-        _ => is_silent(shards, node),
+        None => is_out_of_touch(shards, machine, lost[0].database),
     };
-    std::thread::scope(|scope| {
-        let ask = |&node| scope.spawn(move || is_stalled(node).then_some(node));
-        let asked = Vec::from_iter(nodes.iter().map(ask));
-        let stalled = asked.into_iter().filter_map(|it| it.join().expect("no probe panics"));
-        stalled.map(|it| config.holder_name(it).to_owned()).collect()
-    })
+    let verdicts = in_parallel(machines.iter(), is_stalled).into_iter();
+    verdicts.filter(|&(_, is_stalled)| is_stalled).map(|(it, _)| it.name.clone()).collect()
+}
+
+/// The holders, and whoever may have been one: a machine that froze and was replaced still has its connections. Only
+/// the latest holder of a seat is known, so that is every machine of a region in which a seat has changed hands. A
+/// banned one has been given up, unless these jobs were taken through it.
+fn may_have_clients(config: &Config, lost: &[Removal]) -> Vec<Contact> {
+    let regions = BTreeSet::from_iter(config.holders().iter().map(|it| it.node.region.clone()));
+    let takers = BTreeSet::from_iter(lost.iter().map(|it| &it.node));
+    let mut machines = config.contacts();
+    machines.retain(|Contact { name, region, .. }| {
+        config.seat_of(name, None).is_some()
+            || takers.contains(name)
+            || regions.contains(region) && config.check_not_banned(name).is_ok()
+    });
+    machines
 }
 
 /// Only nearest replicas count as writable. If their lanes are closed, as for slowness, a node writes through other
@@ -49,13 +67,22 @@ fn is_linked(from: &Replica, to: &Replica) -> bool {
     from.peer(to.lane).is_some_and(|it| it.is_linked && it.is_heard())
 }
 
-fn is_silent(shards: &Shards, node: NodeId) -> bool {
-    let pinged = shards.client_of(node).and_then(|mut client| {
-        client.set_timeout(SURVEY_TIMEOUT)?;
-        client.call(&["PING"])
-    });
+/// Asks a machine that has sent no report for a read of every shard.
+fn is_out_of_touch(shards: &Shards, machine: &Contact, database: u32) -> bool {
+    let Shards { config, credentials, .. } = shards;
+    let read = match config.check_not_banned(&machine.name) {
+        Ok(()) => redis_client::connect_within(config, machine, credentials, SURVEY_TIMEOUT)
+            .and_then(|mut client| {
+                client.call_ok(&["SELECT", &database.to_string()])?;
+                client.call_ok(&["WB.UNCLAIMED"]).map(drop)
+            }),
+        // It must not get the password, so only a closed port can clear it.
+        Err(why) => {
+            redis_client::connect_to(&machine.client, None).and(Err(anyhow::Error::msg(why)))
+        }
+    };
     let is_refusal = |it: &io::Error| it.kind() == ErrorKind::ConnectionRefused;
-    pinged.is_err_and(|why| !why.chain().filter_map(|it| it.downcast_ref()).any(is_refusal))
+    read.is_err_and(|why| !why.chain().filter_map(|it| it.downcast_ref()).any(is_refusal))
 }
 
 #[cfg(test)]

@@ -11,12 +11,12 @@ use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::Client;
-use host::history::{Find, Query, Question, Removal, Settlements};
+use host::history::{Find, Found, Query, Question, Removal, Settlements};
 use resp::Reply;
 use wire::{ONCE_WINDOW, Once, RecordName};
 
 use super::shards::Shards;
-use crate::unclaimed;
+use crate::unclaimed::{self, NEWER_VALUE, Place};
 
 /// So many writes are sent together.
 const PIPELINE: usize = 100;
@@ -52,19 +52,18 @@ impl Settled {
 /// The records with these ids, oldest first, and the ids of the settled ones. `scope` may narrow the search.
 pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Removal>, HashSet<u64>)> {
     let find = Find { ids: ids.into(), limit: u64::MAX, with_equals: true, ..Find::default() };
-    let mut answers = Vec::new();
-    for (name, found) in shards.find(&Query { question: Some(Question::Find(find)), ..scope }) {
-        let found = found.with_context(|| format!("{name} did not answer"))?;
-        ensure!(!found.is_behind, "no replica of {name} is up to date");
-        answers.push(found);
-    }
-    let (settled, wanted) = (Settlements::among(answers.iter()), HashSet::<&u64>::from_iter(ids));
-    let unknown = answers.iter().map(|it| it.settled_after).max().unwrap_or_default();
-    let mut removals = Vec::from_iter(answers.into_iter().flat_map(|it| it.removals));
+    let answers = shards.find(&Query { question: Some(Question::Find(find)), ..scope });
+    let shortfalls = answers.shortfalls();
+    ensure!(shortfalls.is_empty(), "{}", shortfalls.join("; "));
+    let (settled, wanted) =
+        (Settlements::among(answers.current()), HashSet::<&u64>::from_iter(ids));
+    let removed = Found::lack_removed_shard(answers.current(), &shards.config);
+    let unknown = answers.current().map(|it| it.settled_after).chain(removed).max();
+    let mut removals = Vec::from_iter(answers.current().flat_map(|it| it.removals.clone()));
     removals.retain(|it| wanted.contains(&it.id));
     removals.sort_by_key(|it| (it.time, it.index, it.id));
     removals.dedup_by_key(|it| it.id);
-    if let Some(Removal { id, .. }) = removals.first().filter(|it| it.time <= unknown) {
+    if let Some(Removal { id, .. }) = removals.first().filter(|it| Some(it.time) <= unknown) {
         bail!("the history no longer tells whether {id:016x} has been put back");
     }
     Ok((removals, settled))
@@ -88,10 +87,19 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
     }
     let after = removals.iter().map(|it| it.time.previous()).min().unwrap_or_default();
     let (_, settled) = records(shards, ids, Query { after, ..scope })?;
-    let mut now = 0;
+    let (mut now, mut blocked) = (0, Vec::new());
+    // Nothing is written behind a write that has failed, so that another run keeps the order.
+    client.call_ok(&["WB.WRITES", "STRICT"])?;
     for (of_key, mut ledger) in keys {
         client.call_ok(&["SELECT", &of_key[0].database.to_string()])?;
-        let open = Vec::from_iter(of_key.iter().filter(|it| !settled.contains(&it.id)));
+        let mut open = Vec::from_iter(of_key.iter().filter(|it| !settled.contains(&it.id)));
+        if how == Settlement::PutBack {
+            let places = Vec::from_iter(open.iter().map(|it| place(it)));
+            let mut are_taken =
+                unclaimed::are_taken(&mut client, &of_key[0].key, &places)?.into_iter();
+            let left_out = open.extract_if(.., |_| are_taken.next() == Some(true));
+            blocked.extend(left_out.map(|it| format!("{:016x}", it.id)));
+        }
         for some in open.chunks(PIPELINE) {
             let is_fresh = began.elapsed().is_ok_and(|age| age < ONCE_WINDOW / 2);
             ensure!(is_fresh, "this takes too long to be safe; run it again for the rest");
@@ -99,7 +107,20 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
                 .context("not all were settled; it is safe to run this again")?;
         }
     }
+    ensure!(
+        blocked.is_empty(),
+        "{now} went back, but not {}: {NEWER_VALUE}. It is safe to run this again",
+        blocked.join(", ")
+    );
     Ok(Settled { how, now, before: found.len() - now })
+}
+
+fn place(removal: &Removal) -> Place {
+    match removal.put_back().as_deref() {
+        Some([command, ..]) if command == "setnx" => Place::WholeKey,
+        Some([command, _, name, _]) if command == "hsetnx" => Place::Field(name.clone()),
+        _ => Place::Free,
+    }
 }
 
 /// Returns how many it has settled. Someone else has taken the others off the ledger meanwhile.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use balance::Move;
 use client::Client;
 use cluster::{Config, NodeId, ShardId, SlotSet};
-use host::history::{Query, Question};
+use host::history::{Found, Query, Question};
 use node::redis_client::{self, Credentials};
 use prost::Message;
 use resp::Reply;
@@ -87,6 +87,16 @@ impl<'a> Admin<'a> {
         self.send(&[b"WB.HISTORY", heir.to_string().as_bytes(), &query], PATIENCE).map(drop)
     }
 
+    /// Those that `shard` knows to be closed. One that was never active and has never been closed is not among them.
+    pub fn closed_shards(&mut self, shard: ShardId) -> Result<Vec<ShardId>> {
+        let (name, query) = (shard.to_string(), Query::for_nothing().encode_to_vec());
+        let reply = self.send(&[b"WB.HISTORY", name.as_bytes(), &query], PATIENCE)?;
+        let Reply::Bulk(found) = reply else { bail!("WB.HISTORY gave {reply:?}") };
+        let found = Found::decode(found)?;
+        ensure!(!found.is_behind, "no replica of shard {shard} is up to date; run this again");
+        Ok(found.closed.into_iter().map(|it| ShardId(it as usize)).collect())
+    }
+
     pub fn adopt(&mut self, shard: ShardId, slots: &SlotSet) -> Result<()> {
         self.call(&format!("WB.MOVE ADOPT {shard} {slots}")).map(drop)
     }
@@ -128,13 +138,14 @@ impl<'a> Admin<'a> {
                 Ok(reply) => return Ok(reply),
                 Err(problem) => problem,
             };
+            // A reply that is still to come would pass for that of the next command.
+            self.client = None;
+            let node = self.config.holder_name(self.nodes[0]);
+            self.nodes.rotate_left(1);
             if is_final(problem.as_ref()) || Instant::now() > deadline {
-                let (verb, node) =
-                    (command[..2].join(&b' '), self.config.holder_name(self.nodes[0]));
+                let verb = command[..2].join(&b' ');
                 return Err(problem.context(format!("{} failed on {node}", verb.escape_ascii())));
             }
-            self.client = None;
-            self.nodes.rotate_left(1);
             thread::sleep(Duration::from_millis(100));
         }
     }

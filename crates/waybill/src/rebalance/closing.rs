@@ -18,8 +18,13 @@ use super::survey::serving_nodes;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A shard that has never been active need not be running. Closing cannot be undone, so it begins
-/// only if all the shards look empty.
-pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> Result<()> {
+/// only if all the shards look empty. An earlier run may have closed some, and they are dealt with as if this one had.
+pub fn close(
+    config: &Config,
+    credentials: &Credentials,
+    shards: &[ShardId],
+    accepts_loss: bool,
+) -> Result<()> {
     node::raise_file_limit();
     let nodes = Vec::from_iter(config.node_ids());
     let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
@@ -42,7 +47,9 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
             );
         }
     }
-    await_archive(config, &running)?;
+    let mut answering = shards.to_vec();
+    answering.retain(|&shard| answers.iter().flatten().any(|it| it.replica(shard).is_some()));
+    await_archive(config, if accepts_loss { &running } else { &answering })?;
     let mut admin = Admin::new(config, credentials, serving_nodes(config, &answers)?);
     for &shard in &running {
         admin.close(shard).with_context(|| format!("cannot close shard {shard}"))?;
@@ -62,11 +69,20 @@ pub fn close(config: &Config, credentials: &Credentials, shards: &[ShardId]) -> 
         );
         thread::sleep(Duration::from_millis(100));
     }
-    let answers = survey(config, &nodes, SURVEY_TIMEOUT)?;
-    for (shard, heir) in running.into_iter().zip(heirs(&answers).into_iter().cycle()) {
-        let copied = admin.inherit(heir, shard);
-        copied
-            .with_context(|| format!("cannot copy the history of shard {shard} to shard {heir}"))?;
+    let heirs = heirs(&survey(config, &nodes, SURVEY_TIMEOUT)?);
+    ensure!(!heirs.is_empty(), "no shard that stays answers; see `waybill status`");
+    let closed = [running, admin.closed_shards(heirs[0])?].concat();
+    for (&shard, &heir) in shards.iter().filter(|it| closed.contains(it)).zip(heirs.iter().cycle())
+    {
+        match admin.inherit(heir, shard) {
+            Err(why) if accepts_loss => println!("Gave up the history of shard {shard}: {why:#}"),
+            copied => copied.with_context(|| {
+                format!(
+                    "cannot copy the history of shard {shard} to shard {heir}. Start one of its nodes, \
+                     or add --accept-loss if they are gone for good"
+                )
+            })?,
+        }
     }
     Ok(())
 }
@@ -82,7 +98,10 @@ fn await_archive(config: &Config, shards: &[ShardId]) -> Result<()> {
         let backups = Vec::from_iter(
             replicas.filter(|it| shards.contains(&it.shard)).flat_map(|it| &it.backup),
         );
-        if backups.iter().all(|it| it.unarchived_s <= waited.as_secs_f64()) {
+        let has_answered = |&shard| answers.iter().flatten().any(|it| it.replica(shard).is_some());
+        if shards.iter().all(has_answered)
+            && backups.iter().all(|it| it.unarchived_s <= waited.as_secs_f64())
+        {
             return Ok(());
         }
         let (problem, shards) =

@@ -72,8 +72,7 @@ pub struct Pace {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, credentials) =
-            (node::news::locate(&self.cluster.path())?, self.login.credentials());
+        let (config, credentials) = self.login.locate(&self.cluster)?;
         let mut session = Session::open(&config, &credentials, self.pace)?;
         session.isolated = self.isolate;
         if self.cancel {
@@ -84,7 +83,10 @@ impl Args {
         session.rebalance(&self.drain)?;
         if !self.drain.is_empty() {
             println!("`waybill remove-shards` can now remove {}.", words::shards(&self.drain));
+            return Ok(());
         }
+        let down = words::shards(&session.down);
+        ensure!(session.down.is_empty(), "no answer came from {down}; run this again later");
         Ok(())
     }
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use client::Client;
 use cluster::{Database, ShardId};
-use host::history::{LedgerKey, Query, Question};
-use level::Level;
+use host::history::{Found, Query, Question};
 use resp::Reply;
 use serde_json::{Value, json};
 
-use crate::history::shards::{Shards, each_of};
+use super::settle::Place;
+use crate::history::shards::Shards;
 
 /// How many jobs to ask for at once. The node may send fewer.
 const PAGE: &str = "1000";
@@ -25,6 +25,11 @@ pub struct List {
 }
 
 impl List {
+    pub fn of_qualified(key: &Bytes) -> List {
+        let (database, plain) = Database::of_qualified(key);
+        List { database, key: key.slice_ref(plain) }
+    }
+
     pub fn describe(&self) -> String {
         let List { database, key } = self;
         let place =
@@ -43,125 +48,39 @@ pub fn select(client: &mut Client, database: Database) -> Result<()> {
     client.call_ok(&["SELECT", &database.to_string()]).map(drop)
 }
 
-/// The shards whose lists can be named, and those that have turned out to be down.
-pub struct Ledgers {
-    up: Vec<ShardId>,
-    pub down: Vec<ShardId>,
-    /// Those that are up, and could not be asked for more lists than `WB.UNCLAIMED` names.
-    unsearched: Vec<ShardId>,
+pub struct Listing {
+    /// The lists that have entries, with how many.
+    pub lists: Vec<(List, u64)>,
+    /// Why there may be more.
+    pub problems: Vec<String>,
 }
 
-impl Ledgers {
-    pub fn new(shards: impl Iterator<Item = ShardId>) -> Ledgers {
-        Ledgers { up: shards.collect(), down: Vec::new(), unsearched: Vec::new() }
-    }
-
-    /// The lists that have entries, with how many, in the one database or in all that the user may see.
-    /// It fails if most shards seem down, since the node is then the one that is cut off.
-    pub fn lists(
-        &mut self,
-        client: &mut Client,
-        only: Option<Database>,
-    ) -> Result<Vec<(List, i64)>> {
-        let is_outage = |error: &anyhow::Error| error.to_string().starts_with("TRYAGAIN");
-        if self.down.is_empty() {
-            match lists(client, only, &["WB.UNCLAIMED"]) {
-                Err(error) if is_outage(&error) && self.up.len() > 1 => {}
-                all => return all,
-            }
-        }
-        let (mut all, half) = (Vec::new(), (self.up.len() + self.down.len()) / 2);
-        for shard in std::mem::take(&mut self.up) {
-            match lists(client, only, &["WB.LEDGER", &shard.to_string()]) {
-                Err(error) if is_outage(&error) && self.down.len() < half => self.down.push(shard),
-                some => {
-                    all.extend(some.with_context(|| format!("shard {shard}"))?);
-                    self.up.push(shard);
-                }
-            }
-        }
-        all.sort();
-        Ok(all)
-    }
-
-    /// Adds the lists past each shard's first, which `WB.UNCLAIMED` leaves out.
-    pub fn complete(
-        &mut self,
-        shards: &Shards,
-        only: Option<Database>,
-        named: Vec<(List, i64)>,
-    ) -> Vec<(List, i64)> {
-        let mut all = BTreeMap::from_iter(named);
-        for (&shard, found) in self.up.iter().zip(each_of(&self.up, |it| search(shards, it, only)))
-        {
-            match found {
-                Ok(lists) => all.extend(lists),
-                Err(_) => self.unsearched.push(shard),
-            }
-        }
-        all.into_iter().collect()
-    }
-
-    /// Fails if a shard may have more lists than it has named among `named`.
-    pub fn ensure_all_named(&self, client: &mut Client, named: &[(List, i64)]) -> Result<()> {
-        let of_databases = named.chunk_by(|a, b| a.0.database == b.0.database);
-        for database in of_databases.filter(|it| fills_a_listing(it)).map(|it| it[0].0.database) {
-            for shard in &self.unsearched {
-                let own = lists(client, Some(database), &["WB.LEDGER", &shard.to_string()])?;
-                ensure!(
-                    !fills_a_listing(&own),
-                    "shard {shard} names only its first {} lists of database {database}, so jobs may be \
-                     left out. Name a list, or settle some of these to see the next",
-                    own.len()
-                );
-            }
-        }
-        Ok(())
-    }
+/// It covers the one database, or all that the user may see.
+pub fn lists(shards: &Shards, only: Option<Database>) -> Listing {
+    let answers = shards.ask_all(|shard| ledger_keys(shards, shard, only));
+    let all = answers.current().flat_map(|it| &it.ledger_keys);
+    let lists = BTreeMap::from_iter(all.map(|it| (List::of_qualified(&it.key), it.entries)));
+    Listing { lists: lists.into_iter().collect(), problems: answers.shortfalls() }
 }
 
-fn search(shards: &Shards, shard: ShardId, only: Option<Database>) -> Result<Vec<(List, i64)>> {
-    let (mut lists, mut first) = (Vec::new(), Vec::new());
-    loop {
+/// All pages of one shard's answer.
+fn ledger_keys(shards: &Shards, shard: ShardId, only: Option<Database>) -> Result<Found> {
+    let page = |first| {
         let databases = Vec::from_iter(only.map(Database::number));
         let question = Some(Question::LedgerKeys(first));
-        let found = shards.ask(shard, &Query { question, databases, ..Query::default() })?;
-        ensure!(!found.is_behind, "no replica is up to date");
-        let Some(last) = found.ledger_keys.last() else { return Ok(lists) };
-        first = [&last.key[..], b"\0"].concat();
-        for LedgerKey { key, entries } in found.ledger_keys {
-            let (database, plain) = Database::of_qualified(&key);
-            lists.push((List { database, key: key.slice_ref(plain) }, entries as i64));
+        shards.ask(shard, &Query { question, databases, ..Query::default() })
+    };
+    let mut all = page(Vec::new())?;
+    while let Some(last) = all.ledger_keys.last() {
+        let next = page([&last.key[..], b"\0"].concat())?;
+        all.is_behind |= next.is_behind;
+        all.owned = all.owned.intersection(&next.owned);
+        if next.ledger_keys.is_empty() {
+            break;
         }
+        all.ledger_keys.extend(next.ledger_keys);
     }
-}
-
-fn fills_a_listing(lists: &[(List, i64)]) -> bool {
-    let limits = Level::OF_THIS_BUILD.limits();
-    lists.len() >= limits.listing_keys()
-        || lists.iter().map(|it| it.0.key.len()).sum::<usize>() >= limits.listing_bytes()
-}
-
-fn lists(
-    client: &mut Client,
-    only: Option<Database>,
-    command: &[&str],
-) -> Result<Vec<(List, i64)>> {
-    let mut lists = Vec::new();
-    for database in Database::all().filter(|&it| only.is_none_or(|only| it == only)) {
-        let listing = match select(client, database).and_then(|()| client.call_ok(command)) {
-            Err(error) if only.is_none() && error.to_string().starts_with("NOPERM") => continue,
-            listing => listing?,
-        };
-        for entry in elements(&listing)? {
-            let [Reply::Bulk(key), Reply::Integer(jobs)] = elements(entry)? else {
-                bail!("unexpected entry {entry:?}");
-            };
-            lists.push((List { database, key: key.clone() }, *jobs));
-        }
-    }
-    lists.sort();
-    Ok(lists)
+    Ok(all)
 }
 
 pub struct Entry {
@@ -186,7 +105,6 @@ pub fn entries(client: &mut Client, list: &[u8]) -> Result<Vec<Entry>> {
 }
 
 fn read_entries(client: &mut Client, list: &[u8], with_order: bool) -> Result<Vec<Entry>> {
-    use Reply::{Bulk, Integer};
     let mut entries = Vec::<Entry>::new();
     loop {
         let last_id = entries.last().map_or(0, |it| it.id).to_string();
@@ -197,23 +115,37 @@ fn read_entries(client: &mut Client, list: &[u8], with_order: bool) -> Result<Ve
             return Ok(entries);
         }
         for entry in elements(&page)? {
-            let (order, fields) = match elements(entry)? {
-                [Bulk(order), fields @ ..] => (order.clone(), fields),
-                fields => (Bytes::new(), fields),
-            };
-            let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
-                fields
-            else {
-                bail!("unexpected entry {entry:?}");
-            };
-            let [job, node, state] = [job, node, state].map(Bytes::clone);
-            let (id, popped_ms, origin) = (*id, popped_ms.unsigned_abs(), origin.to_vec());
-            entries.push(Entry { id, job, popped_ms, order, node, state, origin });
+            entries.push(Entry::parse(entry)?);
         }
     }
 }
 
 impl Entry {
+    /// Reads an element of the reply to `WB.UNCLAIMED key`.
+    pub fn parse(entry: &Reply) -> Result<Entry> {
+        use Reply::{Bulk, Integer};
+        let (order, fields) = match elements(entry)? {
+            [Bulk(order), fields @ ..] => (order.clone(), fields),
+            fields => (Bytes::new(), fields),
+        };
+        let [Integer(id), Bulk(job), Integer(popped_ms), Bulk(node), Bulk(state), origin @ ..] =
+            fields
+        else {
+            bail!("unexpected entry {entry:?}");
+        };
+        let [job, node, state] = [job, node, state].map(Bytes::clone);
+        let (id, popped_ms, origin) = (*id, popped_ms.unsigned_abs(), origin.to_vec());
+        Ok(Entry { id, job, popped_ms, order, node, state, origin })
+    }
+
+    pub fn place(&self) -> Place {
+        match &self.origin[..] {
+            [Reply::Bulk(kind)] if kind == "string" => Place::WholeKey,
+            [Reply::Bulk(kind), Reply::Bulk(name)] if kind == "hash" => Place::Field(name.clone()),
+            _ => Place::Free,
+        }
+    }
+
     pub fn heading() -> String {
         row(["id", "state", "popped at", "through"], "job")
     }

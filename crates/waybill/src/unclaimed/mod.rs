@@ -8,18 +8,18 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::ArgGroup;
 use client::Client;
 use cluster::Database;
-use node::redis_client;
 
-pub use self::entries::{Entry, entries};
-use self::entries::{Ledgers, List, select};
+pub use self::entries::{Entry, List, entries};
+use self::entries::{Listing, select};
+pub use self::settle::{NEWER_VALUE, Place, are_taken};
 use self::settle::{Outcome, Verb};
 use crate::history::shards::Shards;
-use crate::login::{LoginArgs, nodes_to_try};
+use crate::login::LoginArgs;
 use crate::status::ClusterFile;
 
 #[derive(clap::Args)]
@@ -69,71 +69,65 @@ pub struct Args {
     login: LoginArgs,
 }
 
-/// A node that can read the ledgers, and the lists that are asked about.
-struct Opening {
-    client: Client,
-    ledgers: Ledgers,
-    lists: Vec<(List, i64)>,
-}
-
 impl Args {
+    /// It does what it can in the shards that answer, and then fails if anything was left out.
     pub fn run(self) -> Result<()> {
-        let Opening { mut client, ledgers, lists } = self.connect()?;
+        let (shards, Listing { lists, mut problems }) = self.find_lists()?;
         if self.list.is_none() && !self.has_condition() {
-            self.print_lists(&lists, ledgers.down.is_empty());
+            self.print_lists(&lists, problems.is_empty());
         } else {
-            self.handle_all(&mut client, &lists)?;
+            self.handle_all(&shards, &lists, &mut problems);
         }
-        ledgers.ensure_all_named(&mut client, &lists)?;
-        let down = monitor::words::shards(&ledgers.down);
-        ensure!(ledgers.down.is_empty(), "no answer came from {down}, whose jobs are left out");
+        ensure!(
+            problems.is_empty(),
+            "jobs may have been left out; it is safe to run this again\n  {}",
+            problems.join("\n  ")
+        );
         Ok(())
     }
 
-    fn handle_all(&self, client: &mut Client, lists: &[(List, i64)]) -> Result<()> {
-        let mut outcomes = Vec::new();
+    /// A node that can read the ledgers, and the lists that are asked about.
+    fn find_lists(&self) -> Result<(Shards, Listing)> {
+        let Some(key) = &self.list else {
+            let shards = Shards::connect(&self.cluster, &self.login, self.node.as_deref())?;
+            let listing = entries::lists(&shards, self.db);
+            return Ok((shards, listing));
+        };
+        let key = Bytes::copy_from_slice(key.as_bytes());
+        let list = List { database: self.db.unwrap_or_default(), key };
+        let shards = Shards::choose(&self.cluster, &self.login, self.node.as_deref(), |shards| {
+            let mut client = shards.client()?;
+            select(&mut client, list.database)?;
+            client.call_ok(&[b"WB.UNCLAIMED", &list.key[..], b"0"]).map(|_| 0)
+        })?;
+        Ok((shards, Listing { lists: vec![(list, 0)], problems: Vec::new() }))
+    }
+
+    fn handle_all(&self, shards: &Shards, lists: &[(List, u64)], problems: &mut Vec<String>) {
+        let (mut outcomes, mut idle) = (Vec::new(), None);
         for (list, _) in lists {
-            outcomes.extend(self.handle(client, list)?);
-        }
-        if !self.json {
-            self.print_summary(&outcomes);
-        }
-        let failed = outcomes.iter().filter(|it| matches!(it, Outcome::Failed(_))).count();
-        ensure!(failed == 0, "{failed} could not be settled; it is safe to run this again");
-        Ok(())
-    }
-
-    fn connect(&self) -> Result<Opening> {
-        let config = node::news::locate(&self.cluster.path())?;
-        let (credentials, mut problems) = (self.login.credentials(), Vec::new());
-        for node in nodes_to_try(&config, self.node.as_deref())? {
-            let asked =
-                redis_client::connect(&config, node, &credentials).and_then(|mut client| {
-                    let mut ledgers = Ledgers::new(config.shard_ids());
-                    let mut lists = self.find_lists(&mut client, &mut ledgers)?;
-                    if self.list.is_none() {
-                        let shards = Shards::through(node, &config, self.login.credentials());
-                        lists = ledgers.complete(&shards, self.db, lists);
-                    }
-                    Ok(Opening { client, ledgers, lists })
-                });
-            match asked {
-                Err(problem) => problems.push(format!("{}: {problem:#}", config.holder_name(node))),
-                asked => return asked,
+            // A connection on which something has failed may yet get replies, so it is not used again.
+            let mut client = match idle.take().map_or_else(|| shards.client(), Ok) {
+                Ok(client) => client,
+                Err(why) => {
+                    problems.push(format!("{} and the lists after it: {why:#}", list.describe()));
+                    break;
+                }
+            };
+            match self.handle(&mut client, list) {
+                Ok(more) => {
+                    outcomes.extend(more);
+                    idle = Some(client);
+                }
+                Err(why) => problems.push(format!("{}: {why:#}", list.describe())),
             }
         }
-        bail!("no node could list the unclaimed jobs\n  {}", problems.join("\n  "))
-    }
-
-    fn find_lists(&self, client: &mut Client, ledgers: &mut Ledgers) -> Result<Vec<(List, i64)>> {
-        let Some(key) = &self.list else { return ledgers.lists(client, self.db) };
-        let list = List {
-            database: self.db.unwrap_or_default(),
-            key: Bytes::copy_from_slice(key.as_bytes()),
-        };
-        select(client, list.database)?;
-        client.call_ok(&[b"WB.UNCLAIMED", &list.key[..], b"0"])?;
-        Ok(vec![(list, 0)])
+        if !self.json && (problems.is_empty() || !outcomes.is_empty()) {
+            self.print_summary(&outcomes);
+        }
+        if let failed @ 1.. = outcomes.iter().filter_map(Outcome::failure).count() {
+            problems.push(format!("{failed} could not be settled, and stay in the ledger"));
+        }
     }
 
     fn verb(&self) -> Option<Verb> {
@@ -161,8 +155,7 @@ impl Args {
         let mut chosen = entries(client, &list.key)?;
         chosen.retain(|it| self.is_chosen(it));
         let outcomes = match self.verb().filter(|_| !self.dry_run) {
-            Some(verb) => settle::settle(client, &list.key, &chosen, verb)
-                .context("not all were settled; it is safe to run this again")?,
+            Some(verb) => settle::settle(client, &list.key, &chosen, verb)?,
             None => vec![Outcome::Listed; chosen.len()],
         };
         let mut lines = Vec::new();
@@ -180,7 +173,7 @@ impl Args {
         Ok(outcomes)
     }
 
-    fn print_lists(&self, lists: &[(List, i64)], is_whole: bool) {
+    fn print_lists(&self, lists: &[(List, u64)], is_whole: bool) {
         match lists {
             _ if self.json => {}
             [] if !is_whole => {}

@@ -139,6 +139,7 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     assert_unavailable(&mut client, "RPUSH {a}jobs 3");
     await_finding(&cluster, &format!("has forgotten slots {SLOT_OF_A}"));
     await_finding(&cluster, "Keys of lost slots are kept");
+    is_refused(tool(&cluster, "unclaimed"), &format!("owns slots {SLOT_OF_A}"));
 
     let file = cluster.dir().join("lost.rdb");
     let export = format!("export --name eu-0 --set-aside 0 --to {}", file.display());
@@ -152,6 +153,71 @@ fn an_undone_restore_leaves_each_slot_one_owner_or_says_which_have_none() {
     await_reply(&mut client, "LLEN {a}jobs", 0);
     assert_one_owner_each(&mut admin, 2);
     await_finding(&cluster, "HEALTHY");
+}
+
+#[test]
+fn the_time_of_an_undone_restore_is_a_gap_in_the_history_also_on_a_rebuilt_replica() {
+    let cluster = start(2, "");
+    let mut client = patient(&cluster, "eu-1");
+    let backup = back_up(&cluster, "backup");
+    call(&mut client, "RPUSH {b}queue early");
+    call(&mut client, "LPOP {b}queue");
+    kill_shard(&cluster, 0);
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    call(&mut client, "RPUSH {a}schedule job");
+    call(&mut client, "LPOP {a}schedule");
+    await_reply(&mut client, "RPUSH {b}queue job", 1);
+    call(&mut client, "LPOP {b}queue");
+    undo_restore(&cluster, &[0]);
+    await_reply(&mut client, "RPUSH {b}queue late", 1);
+
+    let expect_gap = |node: &str| {
+        let lost = "lost --from {a}schedule --into {b}queue --grace 0s";
+        for (words, doubt) in [("history --find early", "has a gap"), (lost, "cannot tell what")] {
+            eventually(doubt, || {
+                let done = tool(&cluster, &format!("{words} --node {node}")).output().unwrap();
+                let printed = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
+                assert_eq!(done.status.code(), Some(3), "{printed}");
+                (printed.contains(doubt) && (words == lost || printed.contains("lpop")))
+                    .then_some(())
+            });
+        }
+    };
+    expect_gap("eu-0");
+    cluster.kill("eu-0").unwrap();
+    cluster.wipe("eu-0").unwrap();
+    start_again(&cluster, "eu-0");
+    await_open_lane(&cluster, "eu-0");
+    expect_gap("eu-0");
+}
+
+#[test]
+fn an_export_of_keys_that_are_set_aside_has_their_jobs_in_doubt() {
+    let cluster = start(2, "");
+    let mut admin = patient(&cluster, "eu-1");
+    let backup = back_up(&cluster, "backup");
+    call(&mut admin, "RPUSH {b}jobs stranded-job");
+    let mut worker = cluster.patient_socket("eu-0");
+    worker.write_all(b"LPOP {b}jobs\r\n").unwrap();
+    worker.peek(&mut [0]).unwrap();
+    drop(worker);
+    let is_listed = |reply| reply != Reply::Array(Vec::new());
+    eventually("its entry", || is_listed(call(&mut admin, "WB.UNCLAIMED {b}jobs")).then_some(()));
+    call(&mut admin, "RPUSH {b}jobs waiting-job");
+    kill_shard(&cluster, 0);
+    restore_shard(&cluster, 0, &backup, "--shard 0");
+    start_shard(&cluster, 0);
+    await_reply(&mut admin, "LLEN {b}jobs", 0);
+    complete_move(&mut admin, 0, 1, SLOT_OF_B);
+    undo_restore(&cluster, &[0]);
+    await_finding(&cluster, "Keys of lost slots are kept");
+
+    let file = cluster.dir().join("lost.rdb");
+    let export = format!("export --name eu-0 --set-aside 0 --to {}", file.display());
+    assert!(succeeds(tool(&cluster, &export)).contains("Saved 1 unclaimed jobs"));
+    let saved = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();
+    assert!(saved.contains("waiting-job") && saved.contains(r#""item":"stranded-job""#));
 }
 
 /// Stops the shards, undoes their last restore on every node, and starts them.

@@ -28,6 +28,61 @@ fn strand(cluster: &TestCluster, client: &mut Client, keys: &[String]) {
     });
 }
 
+/// The same for all the jobs of one list.
+pub fn strand_all(cluster: &TestCluster, client: &mut Client, key: &str, jobs: &[&str]) {
+    let mut worker = cluster.patient_socket("eu");
+    worker.write_all(format!("lpop {key} {}\r\n", jobs.len()).as_bytes()).unwrap();
+    worker.peek(&mut [0]).unwrap();
+    drop(worker);
+    eventually("the entries", || {
+        let listed = call(client, &format!("wb.unclaimed {key}"));
+        matches!(listed, Reply::Array(it) if it.len() == jobs.len()).then_some(())
+    });
+}
+
+#[test]
+fn a_job_whose_place_a_newer_value_has_stays_until_that_is_free() {
+    let cluster = TestCluster::start(1);
+    let mut client = patient_client(&cluster, "eu");
+    call(&mut client, "set {t}next old");
+    call(&mut client, "hset {t}orders a old b old");
+    let mut worker = cluster.patient_socket("eu");
+    let takes = "multi\r\ngetdel {t}next\r\nhgetall {t}orders\r\ndel {t}orders\r\nexec\r\n";
+    worker.write_all(takes.as_bytes()).unwrap();
+    let mut unread = [0; 256];
+    eventually("the replies", || {
+        let length = worker.peek(&mut unread).unwrap();
+        unread[..length].ends_with(b":1\r\n").then_some(())
+    });
+    drop(worker);
+    let listed =
+        || json_lines(&waybill(&cluster, "unclaimed --state in-doubt --json").output).len();
+    eventually("the entries", || (listed() == 3).then_some(()));
+    call(&mut client, "set {t}next new");
+    call(&mut client, "hset {t}orders a new");
+
+    let (requeue, id) =
+        ("unclaimed --requeue --state in-doubt", history(&cluster, "--from {t}next"));
+    let put_back = format!("history --put-back {}", id[0]["id"].as_str().unwrap());
+    for words in [requeue, &put_back] {
+        eventually("a refusal", || {
+            let printed = waybill(&cluster, words);
+            assert_eq!(printed.code, 1);
+            ((printed.output + &printed.errors).contains("a newer value") && listed() == 2)
+                .then_some(())
+        });
+    }
+    call(&mut client, "del {t}next");
+    call(&mut client, "hdel {t}orders a");
+    for words in [&put_back, requeue] {
+        eventually(words, || (waybill(&cluster, words).code == 0).then_some(()));
+    }
+    for read in ["get {t}next", "hget {t}orders a", "hget {t}orders b"] {
+        assert_eq!(call(&mut client, read), Reply::bulk("old"));
+    }
+    assert_eq!(listed(), 0);
+}
+
 #[test]
 fn the_keys_past_a_shards_first_thousand_are_listed_and_requeued_too_or_that_is_a_failure() {
     let cluster = TestCluster::start(1);
@@ -49,7 +104,7 @@ fn the_keys_past_a_shards_first_thousand_are_listed_and_requeued_too_or_that_is_
         let cut = command.output().unwrap();
         let errors = String::from_utf8_lossy(&cut.stderr);
         assert!(
-            cut.status.code() == Some(1) && errors.contains("only its first 1000 lists"),
+            cut.status.code() == Some(1) && errors.contains("shard 0 did not answer"),
             "{errors}"
         );
     }

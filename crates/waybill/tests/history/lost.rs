@@ -493,6 +493,60 @@ fn nothing_is_put_back_while_any_node_may_have_a_push_but_a_dead_one_hides_nothi
 }
 
 #[test]
+fn nothing_is_put_back_while_a_machine_that_was_replaced_is_silent() {
+    let cluster = TestCluster::start_with(1, |it| it.spares = Some(1));
+    let (mut scheduler, by_default) =
+        (patient_client(&cluster, "us-east-0"), LOST.replace(" --grace 0s", ""));
+    take(&mut scheduler, &jobs(0..2));
+    call(&mut scheduler, &format!("rpush queue:a {}", job(0)));
+    eventually("the job to be named", || {
+        (lost_by(&cluster, &by_default) == jobs([1])).then_some(())
+    });
+    let put_back = format!("{by_default} {}", put_back_all(&cluster, LOST));
+    // The scheduler may have gone on through this one.
+    cluster.pause("eu-0").unwrap();
+    assert_eq!(waybill(&cluster, "replace eu-0").code, 0);
+    eventually("a refusal", || {
+        let Printed { code, output, .. } = waybill(&cluster, &put_back);
+        assert!(!output.contains("Put back: 1."));
+        (code == 3 && output.contains("eu-0 is silent")).then_some(())
+    });
+    cluster.resume("eu-0").unwrap();
+    eventually("the put-back", || (waybill(&cluster, &put_back).code == 0).then_some(()));
+    assert_eq!(call(&mut scheduler, "zcard schedule"), Reply::Integer(1));
+}
+
+#[test]
+fn the_jobs_of_a_schedule_that_is_overwritten_are_not_lost_and_those_of_a_deleted_one_stay_out() {
+    let cluster = TestCluster::start(2);
+    let mut client = patient_client(&cluster, "eu");
+    let ways: [&[&str]; 6] = [
+        &["zadd {schedule}new 1 other", "rename {schedule}new schedule"],
+        &["zadd elsewhere 1 other", "rename elsewhere schedule"],
+        &["zadd {schedule}new 1 other", "copy {schedule}new schedule replace"],
+        &["zunionstore schedule 1 {schedule}new"],
+        &["set schedule other"],
+        &["pexpireat schedule 1"],
+    ];
+    for (number, commands) in ways.into_iter().enumerate() {
+        call(&mut client, "pexpireat schedule 1");
+        call(&mut client, &format!("zadd schedule 1 {}", job(number)));
+        commands.iter().for_each(|it| assert!(!call(&mut client, it).is_error(), "{it}"));
+    }
+    assert_eq!(history(&cluster, "--find jid").len(), ways.len());
+    assert_eq!(lost_by(&cluster, LOST), jobs([]));
+
+    take(&mut client, &jobs([8]));
+    for command in [format!("rpush queue:a {}", job(8)), format!("zadd schedule 1 {}", job(9))] {
+        call(&mut client, &command);
+    }
+    call(&mut client, "del schedule");
+    assert_eq!(lost_by(&cluster, LOST), jobs([9]));
+    let printed = waybill(&cluster, &format!("{LOST} {}", put_back_all(&cluster, LOST)));
+    assert!(printed.code == 3 && printed.output.contains("went with a whole key"));
+}
+
+#[test]
 fn a_job_that_one_commit_takes_several_times_is_lost_once_at_most() {
     let cluster = TestCluster::start(1);
     let mut scheduler = patient_client(&cluster, "eu");

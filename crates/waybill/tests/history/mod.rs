@@ -1,5 +1,7 @@
 //! `waybill history` and `waybill lost`, on real clusters.
 
+mod connecting;
+mod interrupting;
 mod ledger;
 mod lost;
 mod searching;

@@ -14,15 +14,18 @@ use crate::words::is;
 
 const _: () = assert!(2 * MAX_HOLD.as_secs() <= SESSION_LIFE.as_secs());
 
-/// Cluster clients send this by themselves, to be allowed to read from a replica. So on the cluster
-/// address it is no sign that the application accepts stale reads.
 pub fn readonly(call: &mut Call, _: &[Bytes]) -> Handled {
-    call.profile.allows_stale_reads = !call.profile.entrance.is_cluster();
-    Ok(Reply::OK.into())
+    allow_stale_reads(call, true)
 }
 
 pub fn readwrite(call: &mut Call, _: &[Bytes]) -> Handled {
-    call.profile.allows_stale_reads = false;
+    allow_stale_reads(call, false)
+}
+
+/// Cluster clients send both commands by themselves, to choose between a master and a replica. So on the cluster
+/// address neither is a sign of what the application accepts.
+fn allow_stale_reads(call: &mut Call, are_allowed: bool) -> Handled {
+    call.profile.allows_stale_reads = (!call.profile.entrance.is_cluster()).then_some(are_allowed);
     Ok(Reply::OK.into())
 }
 

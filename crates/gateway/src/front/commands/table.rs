@@ -128,12 +128,12 @@ pub const COMMANDS: &[LocalCommand] = &[
         .doc("", "Allows stale reads while this node is cut off from a shard's majority. \
              Does nothing on the cluster address."),
     row(OURS, "readwrite", 1, Refused, guarantees::readwrite).alone()
-        .doc("", "Ends READONLY."),
+        .doc("", "Ends stale reads, also those of a user with `stale_reads`. Does nothing on the cluster address."),
     row(OURS, "wb.ask", -2, Refused, super::history::ask).unmonitored().alone().needs(Some(Role::Admin))
         .doc("piece [piece ...]", "Passes a request to other nodes, for `waybill apply`, `waybill restart` and the like."),
     row(OURS, "wb.history", 3, Refused, super::history::search).alone()
         .doc("shard query", "Searches a shard's history of removed items, for `waybill history` and `waybill lost`."),
-    row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone().needs(Some(Role::ReadWrite))
+    row(OURS, "wb.hold", 2, Refused, guarantees::hold).alone()
         .doc("ms", "Lets writes wait this long through an outage. 0 turns it off."),
     row(OURS, "wb.hotkeys", -1, Refused, hot_keys).needs(Some(Role::Admin))
         .doc("[WORK | QUEUES]", "Lists the keys that this node's clients name most, each with its database, its \
@@ -145,6 +145,8 @@ pub const COMMANDS: &[LocalCommand] = &[
     row(OURS, "wb.move", -2, Refused, moves::run).alone().needs(Some(Role::Admin))
         .doc("<START from to slots [PACE bytes-per-second] | STATUS shard | CANCEL shard | CLOSE shard | ADOPT shard slots | DISCARD shard | EXCUSE shard absent [absent ...] | EXCUSE-LANE shard lane | OWNERS>",
              "Moves slots from one shard to another."),
+    row(OURS, "wb.news", 1, Refused, super::history::news).alone()
+        .doc("", "Tells the subcommands which shards and machines the cluster has now."),
     row(OURS, "wb.revise", 5, Refused, moves::revise).alone().needs(Some(Role::Admin))
         .doc("shard revision base edition", "Claims a revision of the cluster file, for `waybill apply`."),
     row(OURS, "wb.upgrade", 3, Refused, moves::upgrade).alone().needs(Some(Role::Admin))

@@ -87,8 +87,8 @@ pub struct Profile {
     pub writes_lower_case: bool,
     /// The shards whose keys it has sent here, though their homes, which have been away, are elsewhere.
     pub bypassed_homes: BTreeSet<ShardId>,
-    /// `READONLY` sets this.
-    pub allows_stale_reads: bool,
+    /// `READONLY` and `READWRITE` set this. Until then the user's `stale_reads` applies.
+    pub allows_stale_reads: Option<bool>,
     /// `WB.HOLD` sets this. Until then the user's hold applies.
     pub hold: Option<Duration>,
     /// `WB.WRITES` sets this. Until then the user's `strict_writes` applies.
@@ -135,7 +135,7 @@ impl Profile {
             named_at: now,
             writes_lower_case: false,
             bypassed_homes: BTreeSet::new(),
-            allows_stale_reads: false,
+            allows_stale_reads: None,
             hold: None,
             is_strict: None,
             is_muted: false,
