@@ -53,11 +53,13 @@ pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, No
         config
             .node_ids()
             .filter_map(of_node)
-            .max_by_key(|(_, it)| (it.failed_looks == 0, it.lost, it.unproven))
+            .max_by_key(|(_, it)| (it.failed_looks == 0, it.lost, it.unproven, it.beyond_reach))
     };
     let mut cases = Vec::new();
-    for (node, LostAlarm { from, lost, without_id, unproven, failed_looks, problem }) in
-        (0..).map_while(best)
+    for (
+        node,
+        LostAlarm { from, lost, without_id, unproven, beyond_reach, failed_looks, problem },
+    ) in (0..).map_while(best)
     {
         let jobs = |count: &u64| words::counted(*count as usize, "job");
         if *lost > 0 {
@@ -71,6 +73,9 @@ pub(crate) fn check_alarms(config: &Config, answers: &[Answer]) -> Vec<(Kind, No
                 node,
                 format!("{} from {from} had no id", jobs(without_id)),
             ));
+        } else if *beyond_reach > 0 {
+            let doubt = format!("the history cannot tell of {} from {from}", jobs(beyond_reach));
+            cases.push((Kind::BlindAlarm, node, doubt));
         } else if *unproven > 0 {
             let jobs = jobs(unproven);
             cases.push((

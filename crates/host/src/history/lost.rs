@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use cluster::{Config, Database, JobRoute, ShardId};
 use order::Time;
 
@@ -47,6 +48,10 @@ pub struct Verdicts {
     pub look_again_after: Option<Duration>,
     /// Takes that may have been delivered where the history has a gap, or no longer reaches.
     pub beyond_reach: usize,
+    /// How many of those no later look will count again.
+    pub given_up: usize,
+    /// A stream of the route that has changed. The history does not follow jobs into one.
+    pub stream: Option<Bytes>,
     /// Takes that cannot be traced, because their items lack the route's id.
     pub without_id: usize,
     /// How many takes all looks have found.
@@ -302,6 +307,7 @@ impl Watch {
         let Watch { taken, has_any_arrived, whole_since, .. } = *self;
         let mut verdicts = Verdicts { taken, has_any_arrived, whole_since, ..Verdicts::default() };
         verdicts.lacks_removed_shard = self.forgotten > Time::ZERO;
+        verdicts.stream = traces.iter().flat_map(|it| &it.trimmed_streams).next().cloned();
         let held = self.grace.max(DEFAULT_GRACE);
         let meets_outage = |from: Time, to: Time| {
             let span = Span { after: from.nanos(), through: to.nanos() };
@@ -332,6 +338,7 @@ impl Watch {
                     verdicts.beyond_reach += 1;
                     // Any other gap may yet be filled.
                     is_kept |= take.traced_through >= forgotten;
+                    verdicts.given_up += usize::from(take.traced_through < forgotten);
                     continue;
                 } else if quiet < self.grace {
                     verdicts.in_flight += 1;

@@ -6,6 +6,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use cluster::{Config, Database, JobRoute, Permissions, ShardId, SlotSet};
+use keyspace::history::{BURIED, TOOK_DELAYED};
 use keyspace::{Guard, Meter, Origin};
 use order::{Calendar, Time};
 use prost::{Message, Oneof};
@@ -161,7 +162,8 @@ pub struct Found {
     /// The numbers of all shards that it knows to be closed.
     #[prost(uint32, repeated, tag = "17")]
     pub closed: Vec<u32>,
-    /// The streams that are gone, or have changed and have dropped entries, of which there is no record.
+    /// The streams that are gone, or have changed and have dropped entries, of which there is no record. In the answer to a
+    /// [`Question::Trace`], all streams of the route that have changed.
     #[prost(bytes = "bytes", repeated, tag = "18")]
     pub(super) trimmed_streams: Vec<Bytes>,
     /// `settled` again, in the form that release 0.2.0 lacks.
@@ -384,8 +386,11 @@ pub struct Removal {
 }
 
 impl Removal {
-    /// The command that puts the item back where it was.
+    /// The command that puts the item back where it was. Absent if it has no item, or was in a stream of leases.
     pub fn put_back(&self) -> Option<Vec<Bytes>> {
+        if [TOOK_DELAYED, BURIED].contains(&&*self.command) {
+            return None;
+        }
         let (origin, item) = (Origin::from_code(self.origin), self.item.clone()?);
         Some(origin.put_back(self.key.clone(), item, self.is_from_left()))
     }

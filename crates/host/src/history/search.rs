@@ -371,6 +371,9 @@ impl Traces {
                 // The history does not follow jobs into a stream.
                 if holder.kind() == Kind::Stream {
                     found.gaps.push(Span { after: 0, through: holder.changed().nanos() });
+                    if holder.changed() > keys.query.after {
+                        found.trimmed_streams.push(Bytes::copy_from_slice(holder.key()));
+                    }
                 }
                 let trails =
                     holder.items().map(|it| self.identity.trail(Database::of_slot(slot), &it));

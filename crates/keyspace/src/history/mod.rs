@@ -75,6 +75,10 @@ pub struct Record<'a> {
 
 /// What stands for the command when a key has expired.
 pub const EXPIRED: &str = "expired";
+/// What stands for `WB.TAKE` when it hands out a delayed job for the first time, and when it moves one to the dead list.
+/// The key of such a record is a stream, so nothing can be put back there.
+pub const TOOK_DELAYED: &str = "wb.take (delayed)";
+pub const BURIED: &str = "wb.take (dead)";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Event<'a> {

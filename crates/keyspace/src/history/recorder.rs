@@ -152,6 +152,22 @@ impl Recorder {
         self.set_target(None);
     }
 
+    /// Records what a `WB.TAKE` does with jobs of its stream, under a name of its own.
+    pub(crate) fn note_leaving_leases<'a>(
+        &mut self,
+        stream: &[u8],
+        name: &'static str,
+        target: &Bytes,
+        items: impl Iterator<Item = &'a Bytes>,
+    ) {
+        let Some(command) = self.0.as_ref().map(|it| it.command) else { return };
+        self.begin_command(name);
+        self.set_target(Some(target));
+        items.for_each(|item| self.note(stream, Origin::List, item));
+        self.set_target(None);
+        self.begin_command(command);
+    }
+
     /// Call this before the items of these ranks are removed.
     pub(crate) fn note_range(&mut self, entry: &Entry, ranks: Range<usize>, level: Level) {
         // The order of records gives them their ids, which must be the same on a replica of release 0.2.0.

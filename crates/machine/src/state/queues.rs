@@ -24,7 +24,7 @@ const PARTS_MAX: usize = 8;
 /// Beyond this, every second arrival of the older half is forgotten.
 const ARRIVALS_MAX: usize = 512;
 
-/// A list, with its leases if it has any, or one group of a stream.
+/// A list, with its leases if it has any, or one group of a stream, or leases whose list is not known.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct QueueStatus {
     pub database: Database,
@@ -94,8 +94,8 @@ impl State {
     /// The queues that are followed, the busiest first. `now` is an order time.
     pub fn queues(&self, now: Time) -> Vec<QueueStatus> {
         let owned = self.queues.followed.iter().filter(|(it, _)| self.owns(it.0, &it.1));
-        let mut all =
-            Vec::from_iter(owned.flat_map(|it| self.status_of(it, now.max(self.tables.stamp))));
+        let (now, followed) = (now.max(self.tables.stamp), &self.queues.followed);
+        let mut all = Vec::from_iter(owned.flat_map(|it| self.status_of(it, followed, now)));
         all.sort_by_key(|it| std::cmp::Reverse(it.weight()));
         all
     }
@@ -160,14 +160,14 @@ impl State {
             return;
         }
         let Queues { followed, search, .. } = std::mem::take(&mut self.queues);
-        let mut all = Vec::from_iter(followed);
-        let weight = |(name, queue): &(_, Followed)| {
-            let each = self.status_of((name, queue), stamp).into_iter();
+        let weight = |(name, queue): (&(Database, Bytes), &Followed)| {
+            let each = self.status_of((name, queue), &followed, stamp).into_iter();
             each.map(|it| it.weight() + queue.heat).max()
         };
-        all.retain(|it| weight(it).is_some());
-        all.sort_by_cached_key(|it| std::cmp::Reverse(weight(it)));
-        let mut followed = BTreeMap::from_iter(all.into_iter().take(FOLLOWED));
+        let weights = Vec::from_iter(followed.iter().map(weight));
+        let mut all = Vec::from_iter(weights.into_iter().zip(followed).filter(|it| it.0.is_some()));
+        all.sort_by_key(|it| std::cmp::Reverse(it.0));
+        let mut followed = BTreeMap::from_iter(all.into_iter().take(FOLLOWED).map(|it| it.1));
         for (database, key, count) in self.history.take_tallies(followed.keys().cloned()) {
             if let Some(queue) = followed.get_mut(&(database, key)) {
                 queue.removed += count;
@@ -181,19 +181,28 @@ impl State {
         self.queues = Queues { followed, search, surveyed: time, ..Queues::default() };
     }
 
-    /// There is none for a stream that has no group but its leases.
+    /// A stream's leases are shown with their list. If none of `all` is known to be that, they are shown by themselves.
     fn status_of(
         &self,
         (&(database, ref key), queue): (&(Database, Bytes), &Followed),
+        all: &BTreeMap<(Database, Bytes), Followed>,
         now: Time,
     ) -> Vec<QueueStatus> {
         let blank = QueueStatus { database, key: key.clone(), ..QueueStatus::default() };
         let groups = |key| self.keyspace.backlogs((database, key), now, PARTS_MAX).into_iter();
         if self.keyspace.kind_of(&database.qualify(key), now).is_some_and(|it| it != Kind::List) {
-            let named = groups(key).filter(|it| it.0.is_some());
-            return named
-                .map(|(group, backlog)| QueueStatus { group, backlog, ..blank.clone() })
-                .collect();
+            let has_list = all
+                .iter()
+                .any(|(name, it)| name.0 == database && it.lease_keys.first() == Some(key));
+            let has_jobs = |it: &Backlog| it.taken + it.delayed > 0;
+            let shown = groups(key).filter(|it| it.0.is_some() || !has_list && has_jobs(&it.1));
+            let status = |(group, backlog): (Option<_>, _)| QueueStatus {
+                is_leased: group.is_none(),
+                group,
+                backlog,
+                ..blank.clone()
+            };
+            return shown.map(status).collect();
         }
         let length = |key: &Bytes| self.keyspace.list_length(database, key, now);
         let leases = queue.lease_keys.first().and_then(|it| groups(it).find(|it| it.0.is_none()));

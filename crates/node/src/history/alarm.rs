@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use cluster::LostAlarm;
-use host::history::{DEFAULT_GRACE, Found, Losses, Query, Watch};
+use host::history::{DEFAULT_GRACE, Found, Losses, Query, Verdicts, Watch};
 use monitor::report;
 use tracing::{error, warn};
 
@@ -20,7 +20,7 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 /// A look can mean reading long queues, so the shards rest this many times as long as it took, up to a limit.
 const REST_FACTOR: u32 = 10;
 const REST_MAX: Duration = Duration::from_secs(60);
-/// Nothing can settle an unproven job, so the warning ends this long after the last.
+/// Nothing can settle a job that is unproven or beyond the history's reach, so the warning ends this long after the last.
 const UNPROVEN_FOR: Duration = Duration::from_secs(3600);
 
 /// What the last look of each alarm has found.
@@ -50,6 +50,7 @@ struct Alarm {
     watch: Watch,
     report: report::LostAlarm,
     last_unproven: Instant,
+    reach: Reach,
 }
 
 pub(crate) fn spawn_alarms(
@@ -89,6 +90,7 @@ impl Alarm {
             watch: Watch::new(route, table.database(), grace, None),
             report,
             last_unproven: Instant::now(),
+            reach: Reach::default(),
         }
     }
 
@@ -106,6 +108,7 @@ impl Alarm {
             error!(from = report.from, lost, "a scheduler has lost jobs; run `waybill lost`");
         }
         (report.lost, report.failed_looks) = (lost, 0);
+        report.beyond_reach = self.reach.note(&verdicts, Instant::now());
         report.without_id += verdicts.without_id as u64;
         if let jobs @ 1.. = verdicts.unproven.len() as u64 {
             warn!(from = report.from, jobs, "equal jobs may hide lost ones; run `waybill lost`");
@@ -113,5 +116,30 @@ impl Alarm {
         } else if self.last_unproven.elapsed() > UNPROVEN_FOR {
             report.unproven = 0;
         }
+    }
+}
+
+/// Counts the jobs of which the history cannot tell.
+#[derive(Default)]
+struct Reach {
+    has_looked: bool,
+    /// How many the watch has given up lately, and when it gave up the last.
+    given_up: Option<(usize, Instant)>,
+    /// How many lay in a gap at the last look. A peer may fill that in a moment.
+    in_gap: usize,
+}
+
+impl Reach {
+    fn note(&mut self, verdicts: &Verdicts, now: Instant) -> u64 {
+        // The first look goes back as far as the schedule's records, which outlast those of a busy queue.
+        let is_news = std::mem::replace(&mut self.has_looked, true) || verdicts.stream.is_some();
+        self.given_up.take_if(|(_, last)| now - *last > UNPROVEN_FOR);
+        let mut given_up = self.given_up.map_or(0, |it| it.0);
+        if is_news && verdicts.given_up > 0 {
+            given_up += verdicts.given_up;
+            self.given_up = Some((given_up, now));
+        }
+        let in_gap = verdicts.beyond_reach - verdicts.given_up;
+        (given_up + std::mem::replace(&mut self.in_gap, in_gap).min(in_gap)) as u64
     }
 }

@@ -88,6 +88,7 @@ impl Apply {
             edit.check_follows(present)?;
             check_access(edit.config(), present, unchanged.text.len(), relay)?;
             check_bans(edit.config(), present, &config)?;
+            edit.config().check_new_values(Some(present)).map_err(anyhow::Error::msg)?;
             check_memory(edit.config(), present)
         };
         if !is_unchanged {

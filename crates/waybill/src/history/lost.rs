@@ -255,10 +255,17 @@ impl Args {
     fn doubts(&self, verdicts: &Verdicts) -> Vec<String> {
         let Verdicts { beyond_reach, without_id, whole_since, .. } = *verdicts;
         let mut doubts = Vec::new();
-        if beyond_reach > 0 {
+        if let Some(stream) = verdicts.stream.as_ref().filter(|_| beyond_reach > 0) {
+            doubts.push(format!(
+                "The history cannot tell what became of {}, since it does not follow jobs into the stream {}. \
+                 If the scheduler adds none there, name only lists, sets and sorted sets.",
+                jobs(beyond_reach),
+                stream.escape_ascii()
+            ));
+        } else if beyond_reach > 0 {
             doubts.push(format!(
                 "The history cannot tell what became of {}: it lacks some of what the queues have held since. \
-                 Ask about a shorter time with --since, or raise storage.history_size.",
+                 Ask about a shorter time with --since. If it is too short, raise storage.history_size.",
                 jobs(beyond_reach)
             ));
         } else if whole_since.is_some()

@@ -76,6 +76,10 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
     if let Some(id) = ids.iter().find(|id| !found.contains(id)) {
         bail!("the history has no item with the id {id:016x}; nothing was changed");
     }
+    let lacks_place = |it: &&Removal| how == Settlement::PutBack && it.put_back().is_none();
+    if let Some(Removal { id, .. }) = removals.iter().find(lacks_place) {
+        bail!("{id:016x} has no item, or was in a stream of leases; nothing was changed");
+    }
     // The last to leave a list goes back first, so that they are in their old order.
     removals.reverse();
     removals.sort_by_key(|it| (it.database, it.key.clone()));

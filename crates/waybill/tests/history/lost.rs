@@ -365,6 +365,28 @@ fn a_line_in_the_cluster_file_raises_the_alarm_until_the_job_is_put_back() {
 }
 
 #[test]
+fn an_alarm_whose_keys_include_a_stream_says_that_it_cannot_tell() {
+    let line = "lost = [{ from = 'schedule', into = 'queue:*', id = 'jid', grace = '1s' }]";
+    let cluster = TestCluster::start_with(1, |options| options.settings = line.into());
+    let mut client = patient_client(&cluster, "eu");
+    // One commit, so that no look falls between the take and the stream's change.
+    call(&mut client, &format!("zadd schedule 1 {}", job(0)));
+    for command in
+        ["multi", "zpopmin schedule", "rpush queue:a other", "wb.take queue:a queue:taken 60000"]
+    {
+        call(&mut client, command);
+    }
+    assert!(!call(&mut client, "exec").is_error());
+    await_status(
+        &cluster,
+        1,
+        &["Lost jobs may go unnoticed", "cannot tell of 1 job from schedule"],
+    );
+    let printed = waybill(&cluster, LOST);
+    assert!(printed.code == 3 && printed.output.contains("the stream queue:taken"));
+}
+
+#[test]
 fn the_history_of_a_removed_shard_is_kept_and_no_answer_passes_for_whole_without_it() {
     let cluster = TestCluster::start(3);
     let mut client = patient_client(&cluster, "eu");

@@ -80,6 +80,28 @@ fn await_revision(cluster: &TestCluster, revision: u32) {
 }
 
 #[test]
+fn a_doubtful_value_is_refused_if_it_is_new_and_raises_a_finding_if_it_is_stored() {
+    let cluster = start(1, 0, "");
+    let plain = std::fs::read_to_string(cluster.config_path()).unwrap();
+    let doubtful = format!("cache.keys = ['a,b']\n{plain}");
+    let edit = cluster.dir().join("edit.toml");
+    std::fs::write(&edit, &doubtful).unwrap();
+    let done = std::process::Command::new(crate::common::WAYBILL)
+        .arg("apply")
+        .arg("--config")
+        .arg(&edit)
+        .output()
+        .unwrap();
+    assert!(
+        !done.status.success() && String::from_utf8_lossy(&done.stderr).contains("`cache.keys`")
+    );
+
+    std::fs::write(cluster.config_path(), doubtful).unwrap();
+    rustix::process::kill_process(cluster.pid("eu-0"), rustix::process::Signal::HUP).unwrap();
+    super::await_finding(&cluster, "doubtful-setting");
+}
+
+#[test]
 fn a_change_reaches_every_node_and_of_two_edits_one_is_refused() {
     let cluster = start(2, 1, NEVER);
     let [first, second] = ["first", "second"].map(|name| Operator::named(&cluster, name));

@@ -153,3 +153,14 @@ fn a_transactions_items_are_requeued_at_the_ends_that_they_left() {
         assert_in_order(&mut rig, line);
     }
 }
+
+#[test]
+fn a_delayed_jobs_first_take_and_a_move_to_the_dead_list_are_recorded() {
+    let mut rig = filled();
+    rig.run("wb.later t 1 job");
+    for expected in ["t:job>t", "", "t:job>dead"] {
+        rig.wait(1, SECOND);
+        rig.run("wb.take q t 1 tries 2 dead");
+        assert_eq!(recorded(&mut rig)[0], expected);
+    }
+}

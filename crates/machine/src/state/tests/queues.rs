@@ -53,3 +53,18 @@ fn after_a_restart_the_longest_queues_are_shown_though_no_write_names_them() {
     let shown = rig.state.queues(rig.time);
     assert_eq!((shown.len(), &shown[0].key[..], shown[0].backlog.waiting), (16, &b"q"[..], 2));
 }
+
+#[test]
+fn delayed_jobs_are_shown_before_any_worker_has_asked_and_then_with_their_list() {
+    let mut rig = Rig::new();
+    let shown = |rig: &mut Rig, line| {
+        rig.run(line);
+        rig.wait(1, 10 * SECOND);
+        Vec::from_iter(
+            rig.state.queues(rig.time).iter().map(|it| (it.key.clone(), it.backlog.delayed)),
+        )
+    };
+    rig.run("wb.later t 1000 a");
+    assert_eq!(shown(&mut rig, "wb.later t 1000 b"), [("t".into(), 2)]);
+    assert_eq!(shown(&mut rig, "wb.take q t 60000"), [("q".into(), 1)]);
+}
