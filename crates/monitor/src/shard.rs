@@ -201,6 +201,8 @@ fn by_its_own_word(replica: &Replica, is_log_only: bool, least_lag_ms: f64) -> S
         Phase::Running if replica.lag_ms.is_none_or(|lag| lag > least_lag_ms + LAG_MAX_MS) => {
             State::Healing
         }
+        // It votes for nothing that its disk has not taken. A log-only replica has no lane that would show this.
+        Phase::Running if replica.disk.hung_s.is_some() => State::Healing,
         Phase::Running if is_log_only => State::LogOnly,
         Phase::Running if replica.is_open() => State::Open,
         Phase::Running => State::Closed,

@@ -353,6 +353,20 @@ fn a_ledger_that_fills_its_shard_is_named_before_the_memory() {
 }
 
 #[test]
+fn a_replica_whose_disk_hangs_is_no_ground_to_stop_another_though_no_lane_of_it_is_closed() {
+    for is_log_only in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.config.nodes[index(3, 1)].log_only = is_log_only;
+        assert_eq!(fleet.objections(&[index(0, 1)]), [""; 0]);
+        fleet.replica(3, 1).disk.hung_s = Some(25.0);
+        assert_eq!(
+            fleet.objections(&[index(0, 1)]),
+            ["shard 1: 2 replicas would be left, and it takes 3 (ap is behind)"]
+        );
+    }
+}
+
+#[test]
 fn no_node_can_be_stopped_by_a_file_that_the_running_cluster_contradicts() {
     let objections = |change: fn(&mut Fleet)| {
         let mut fleet = Fleet::new();

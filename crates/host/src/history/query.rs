@@ -78,7 +78,7 @@ pub enum Question {
     LoneTakes(Box<TakesAt>),
 }
 
-/// Asks one of the shard's hosts for its gateway's [`LoneTakes`] in some slots, which may be any shard's.
+/// Asks one of the shard's hosts, or a node that is only a gateway, for its [`LoneTakes`] in some slots, which may be any shard's.
 #[derive(Clone, PartialEq, Message)]
 pub struct TakesAt {
     #[prost(uint32, tag = "1")]
@@ -243,6 +243,12 @@ impl Query {
 }
 
 impl Found {
+    /// The answer to [`TakesAt`] of a node that has no replica, and has been running since this time.
+    pub fn of_gateway(lone_takes: Vec<LoneTakes>, started: Time) -> Found {
+        let outages = vec![Span { after: 0, through: started.nanos() }];
+        Found { lone_takes, outages, ..Found::default() }
+    }
+
     /// The slots that none of these answers' shards owns. If there are any, a shard may not have been asked.
     pub fn unowned_slots<'a>(answers: impl Iterator<Item = &'a Found>) -> SlotSet {
         answers.fold(SlotSet::all(), |rest, it| rest.difference(&it.owned))

@@ -40,11 +40,16 @@ impl Takers {
         }
         let name = |node: NodeId| fingerprint(config.holder_name(node).as_bytes());
         let mut takers = Takers::default();
-        // A query goes to a shard, so each round asks one host of each.
+        // A query goes to a shard, so each round asks one host of each, or else a node that is only a gateway.
         loop {
             let round = BTreeMap::from_iter(config.shard_ids().filter_map(|shard| {
-                let unasked = |&node: &NodeId| Some((shard, (node, slots.remove(&name(node))?)));
-                config.hosts(shard).iter().find_map(unasked)
+                let unasked = |node: NodeId| Some((shard, (node, slots.remove(&name(node))?)));
+                config
+                    .hosts(shard)
+                    .iter()
+                    .copied()
+                    .chain(config.gateway_only_ids())
+                    .find_map(unasked)
             }));
             if round.is_empty() {
                 return takers;

@@ -15,6 +15,7 @@ use tracing::{error, warn};
 use super::searches::ask_shard;
 use crate::backup::in_parallel;
 use crate::net::hello::Identity;
+use crate::news::Desk;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 /// A look can mean reading long queues, so the shards rest this many times as long as it took, up to a limit.
@@ -55,6 +56,7 @@ struct Alarm {
 
 pub(crate) fn spawn_alarms(
     identity: Arc<RwLock<Arc<Identity>>>,
+    desk: Arc<Desk>,
     reports: Alarms,
 ) -> io::Result<()> {
     let mut alarms = Vec::new();
@@ -63,7 +65,7 @@ pub(crate) fn spawn_alarms(
             let (began, identity) =
                 (Instant::now(), identity.read().expect("no holder panics").clone());
             follow_cluster_file(&mut alarms, &identity);
-            alarms.iter_mut().for_each(|alarm| alarm.look(&identity));
+            alarms.iter_mut().for_each(|alarm| alarm.look(&identity, &desk));
             *reports.0.lock().expect("no holder panics") =
                 alarms.iter().map(|it| (it.report.clone(), it.watch.losses())).collect();
             thread::sleep((REST_FACTOR * began.elapsed()).clamp(LOOK_INTERVAL, REST_MAX));
@@ -94,10 +96,11 @@ impl Alarm {
         }
     }
 
-    fn look(&mut self, identity: &Arc<Identity>) {
+    fn look(&mut self, identity: &Arc<Identity>, desk: &Desk) {
         let looked = self.watch.look(&identity.config, &mut |shards, query| {
-            let ask =
-                |shard| ask_shard(identity, shard, &query(shard)).map_err(|it| format!("{it:#}"));
+            let ask = |shard| {
+                ask_shard(identity, desk, shard, &query(shard)).map_err(|it| format!("{it:#}"))
+            };
             in_parallel(shards.iter().copied(), ask).into_iter().map(|(_, it)| it).collect()
         });
         let report = &mut self.report;

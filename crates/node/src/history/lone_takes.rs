@@ -1,12 +1,15 @@
 //! Carries the question for [`LoneTakes`] from a search's thread to the gateway's loop.
 
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cluster::SlotSet;
 use gateway::Gateway;
 use wire::LoneTakes;
+
+use crate::news::Desk;
+use crate::news::message::{Answer, Ask, Takes};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const WAITING_MAX: usize = 16;
@@ -18,8 +21,16 @@ pub struct TakesAsker(mpsc::SyncSender<Request>);
 
 pub struct TakesAnswerer(mpsc::Receiver<Request>);
 
-pub(crate) fn takes_channel() -> (TakesAsker, TakesAnswerer) {
+/// The desk takes the question too, since a node that is only a gateway has no transfer link.
+pub(crate) fn takes_channel(desk: &Desk) -> (TakesAsker, TakesAnswerer) {
     let (sender, receiver) = mpsc::sync_channel(WAITING_MAX);
+    let (asker, started) = (TakesAsker(sender.clone()), Instant::now());
+    desk.add_handler(move |ask| {
+        let Ask::Takes(slots) = ask else { return None };
+        let running_ms = started.elapsed().as_millis() as u64;
+        let answer = |takes| Answer::Takes(Takes { takes, running_ms });
+        Some(asker.ask(slots).map_or_else(Answer::from, answer))
+    });
     (TakesAsker(sender), TakesAnswerer(receiver))
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cluster::{NodeId, ShardId};
 use gateway::{ClientId, Search, Searched};
 use host::history::{Found, Query, Question};
@@ -15,7 +15,8 @@ use resp::Reply;
 use crate::Wake;
 use crate::net::hello::Identity;
 use crate::net::{Stream, dial_transfer};
-use crate::news::{Desk, relay};
+use crate::news::message::{Answer, Takes};
+use crate::news::{self, Desk, relay};
 use crate::transfer::message::{self, Ask};
 
 /// Each has a thread and a socket.
@@ -53,7 +54,9 @@ impl Searches {
         let on_thread = finish.clone();
         let work = move || {
             on_thread(match search.searched {
-                Searched::History(it) => run(&identity, it, search).map(|it| it.encode_to_vec()),
+                Searched::History(it) => {
+                    run(&identity, &desk, it, search).map(|it| it.encode_to_vec())
+                }
                 Searched::Machines => relay::carry_out(&desk, search.query),
                 Searched::News => Ok(desk.public_news().into()),
             })
@@ -70,6 +73,7 @@ impl Searches {
 
 fn run(
     identity: &Arc<Identity>,
+    desk: &Desk,
     shard: ShardId,
     Search { query, permissions, is_admin, .. }: Search,
 ) -> Result<Found> {
@@ -81,7 +85,7 @@ fn run(
         ensure!(is_admin, "NOPERM only an admin may have a history copied");
         return ask_majority(identity, shard, &query);
     }
-    ask_shard(identity, shard, &query)
+    ask_shard(identity, desk, shard, &query)
 }
 
 /// Asks all the shard's replicas at once, and fails unless most of them answer.
@@ -102,10 +106,27 @@ fn ask_majority(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Resu
 }
 
 /// Asks the shard's replicas, nearest first, as far as [`Found::best_of`] needs them.
-pub(super) fn ask_shard(identity: &Arc<Identity>, shard: ShardId, query: &Query) -> Result<Found> {
+pub(super) fn ask_shard(
+    identity: &Arc<Identity>,
+    desk: &Desk,
+    shard: ShardId,
+    query: &Query,
+) -> Result<Found> {
     let config = &identity.config;
     ensure!(config.has_shard(shard), "the node's cluster file has no shard {shard}");
     if let Some(Question::LoneTakes(asked)) = &query.question {
+        if let Some(node) = config.gateway_only_ids().find(|it| it.0 == asked.node as usize) {
+            let ask = news::message::Ask::Takes(asked.slots.clone());
+            let Answer::Takes(Takes { takes, running_ms }) =
+                desk.ask(config.holder_name(node), ask)?
+            else {
+                bail!("that node gave another answer");
+            };
+            // Only a shard knows the order time. It is asked last, so the gateway's start comes out no earlier than it was.
+            let found = ask_shard(identity, desk, shard, &Query::for_nothing())?;
+            ensure!(!found.is_behind, "no replica of shard {shard} is up to date");
+            return Ok(Found::of_gateway(takes, found.now - Duration::from_millis(running_ms)));
+        }
         let node = config.hosts(shard).iter().copied().find(|it| it.0 == asked.node as usize);
         let node = node.with_context(|| format!("that node is no host of shard {shard}"))?;
         return ask_replica(dial_transfer(identity, node, shard)?, query);

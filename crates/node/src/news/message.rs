@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 12, 20")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 12, 20, 30")]
     pub ask: Option<Ask>,
 }
 
@@ -37,11 +37,14 @@ pub enum Ask {
     /// A spare's or an operator's call, which only a holder answers.
     #[prost(message, tag = "20")]
     Seat(Box<host::seats::Call>),
+    /// For its gateway's lone takes in these slots.
+    #[prost(message, tag = "30")]
+    Takes(cluster::SlotSet),
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Response {
-    #[prost(oneof = "Answer", tags = "1, 2, 3, 4, 20")]
+    #[prost(oneof = "Answer", tags = "1, 2, 3, 4, 20, 30")]
     pub answer: Option<Answer>,
 }
 
@@ -58,6 +61,17 @@ pub enum Answer {
     Condition(Condition),
     #[prost(message, tag = "20")]
     Seat(host::seats::Reply),
+    #[prost(message, tag = "30")]
+    Takes(Takes),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Takes {
+    #[prost(message, repeated, tag = "1")]
+    pub takes: Vec<wire::LoneTakes>,
+    /// The gateway knows of none that is older than this.
+    #[prost(uint64, tag = "2")]
+    pub running_ms: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

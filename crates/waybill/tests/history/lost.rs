@@ -211,6 +211,19 @@ fn a_job_that_its_own_connection_has_pushed_is_proven_however_it_was_taken() {
 }
 
 #[test]
+fn a_node_that_is_only_a_gateway_proves_its_own_pushes_and_no_others() {
+    let cluster = TestCluster::start_with(1, |options| options.gateways = Some(1));
+    let mut scheduler = patient_client(&cluster, "eu-gateway-0");
+    for command in ["zadd schedule 1 a 2 b", "zpopmin schedule", "rpush queue a"] {
+        call(&mut scheduler, command);
+    }
+    assert_eq!(unproven(&cluster), (0, Vec::new()));
+    call(&mut scheduler, "zpopmin schedule");
+    call(&mut patient_client(&cluster, "eu-0"), "rpush queue b");
+    assert_eq!(unproven(&cluster), (3, vec!["b".to_owned()]));
+}
+
+#[test]
 fn an_equal_job_proves_nothing_if_the_scheduler_has_ended_or_fallen_silent() {
     let alarm = "lost = [{ from = 'schedule', into = 'queue' }]";
     let cluster = TestCluster::start_with(2, |it| it.settings = alarm.into());
