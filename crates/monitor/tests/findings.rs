@@ -481,7 +481,10 @@ fn a_disk_that_hangs_fails_the_health_checks_and_one_that_fills_does_not() {
     let nearly_full = fleet.replica(3, 5);
     nearly_full.disk.most_data_bytes = Some(nearly_full.data.used_bytes + 1);
     let kinds = Vec::from_iter(fleet.overview().findings.iter().map(|finding| finding.kind));
-    assert_eq!(kinds, [Kind::DiskHangs, Kind::DiskFull, Kind::DiskNearlyFull]);
+    assert_eq!(
+        kinds,
+        [Kind::DiskHangs, Kind::DiskFull, Kind::OneFailureFromStopping, Kind::DiskNearlyFull]
+    );
     assert_eq!(fleet.report(1, 3).health(), Err("its disk has hung for 25 s".into()));
     assert!(fleet.report(1, 3).readiness(Need::Writes).is_err());
     assert_eq!(fleet.report(2, 4).health(), Ok(()));

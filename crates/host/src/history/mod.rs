@@ -131,9 +131,9 @@ impl History {
 
     /// Call it on a folder that was set aside, before it is put back. The time since its last record becomes a gap.
     pub fn note_undo(disk: Arc<dyn Disk>) -> io::Result<()> {
-        // The gap of a folder that cannot be read reaches back to the beginning.
+        // A folder may have no record yet. A gap from zero would pass for a time that is only too old.
         let after = Files::inspect(&disk).map_or(Time::ZERO, |mut it| it.own().through);
-        Undone::begin(&disk, after)
+        Undone::begin(&disk, after.max(Time::ZERO.next()))
     }
 
     /// Takes the replica's new records, without touching the disk. Call it in each turn, before the replica's

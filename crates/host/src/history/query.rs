@@ -285,7 +285,9 @@ impl Found {
             }
             answers.push(found);
         }
-        let rank = |it: &Found| (it.is_behind, Reverse(it.legacies.len()), it.whole_after());
+        let rank = |it: &Found| {
+            (it.is_behind, Reverse(it.legacies.len()), it.whole_after(), it.beginning())
+        };
         Some(Found { known_lost, ..answers.into_iter().min_by_key(rank)? })
     }
 

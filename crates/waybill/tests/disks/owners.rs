@@ -69,7 +69,7 @@ fn the_tools_and_once_go_on_without_a_shard_that_is_down() {
     let mut impatient = cluster.client("eu-1");
     let reply = eventually("a reply", || impatient.call(&repeat).ok().filter(|it| !it.is_error()));
     assert_eq!(reply, Reply::Integer(1));
-    is_refused(tool(&cluster, "unclaimed"), "no answer came from shard 0,");
+    is_refused(tool(&cluster, "unclaimed"), "shard 0 did not answer");
 
     let backup = cluster.dir().join("backup");
     let back_up = tool(&cluster, &format!("backup --name eu-1 --to {}", backup.display()));

@@ -40,7 +40,7 @@ fn an_old_file_and_the_client_ports_are_enough_to_find_an_added_shard() {
     let mut client = patient_client(&cluster, "eu-0");
     let keys = Vec::from_iter((0..32).map(|it| format!("jobs{it}")));
     for key in &keys {
-        call(&mut client, &format!("rpush {key} job"));
+        call(&mut client, &format!("rpush {key} job-of-{key}"));
         call(&mut client, &format!("lpop {key}"));
     }
     assert_eq!(history(&cluster, "--find job").len(), keys.len());
