@@ -135,6 +135,7 @@ pub enum Hindrance {
     AnotherReplicaIsAway = 11,
     CopyFails = 12,
     KeepsOtherData = 13,
+    DiskFails = 14,
 }
 
 impl fmt::Display for Hindrance {
@@ -158,6 +159,7 @@ impl fmt::Display for Hindrance {
             Hindrance::LaterHolder => "the spare's cluster file has an old generation of the seat",
             Hindrance::AnotherReplicaIsAway => "another replica of the shard is out of service",
             Hindrance::CopyFails => "the spare cannot copy the shard; see its log",
+            Hindrance::DiskFails => "the spare's disk is full, or takes no write",
             Hindrance::KeepsOtherData => {
                 "the spare keeps the data of its former seat, whose new holder has not settled"
             }

@@ -78,6 +78,7 @@ pub struct Spare {
     copying_for: Option<NodeId>,
     /// After many failed copies, it leaves the seats to other spares until then.
     rests_until: Duration,
+    is_disk_sound: bool,
     /// It is `MAX` after the last output.
     next_round: Duration,
     outputs: VecDeque<SpareOutput>,
@@ -107,6 +108,7 @@ impl Spare {
             rebuild: None,
             copying_for: None,
             rests_until: now,
+            is_disk_sound: true,
             next_round: now,
             outputs: VecDeque::new(),
         }
@@ -123,6 +125,11 @@ impl Spare {
         self.config = config;
         self.config.seat(&self.known);
         self.hurry();
+    }
+
+    /// While its disk takes no write, it leaves the seats to other spares.
+    pub fn set_disk_is_sound(&mut self, is_sound: bool) {
+        self.is_disk_sound = is_sound;
     }
 
     /// What it last told the holders of itself.
@@ -251,6 +258,7 @@ impl Spare {
             let why = match standing {
                 Standing::Held(why) => why,
                 Standing::Due { .. } if is_other(self.has_data_of) => Hindrance::KeepsOtherData,
+                Standing::Due { .. } if !self.is_disk_sound => Hindrance::DiskFails,
                 Standing::Due { .. } if now < self.rests_until => Hindrance::CopyFails,
                 Standing::Due { sponsor } if !is_other(self.copying_for) => {
                     due.insert(vacancy.seat, (vacancy, sponsor));

@@ -20,6 +20,7 @@ pub(crate) mod holder;
 mod port;
 mod role;
 pub(crate) mod spare;
+mod trial;
 mod vacate;
 
 use cluster::{Holder, News, NodeId};

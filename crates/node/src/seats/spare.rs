@@ -35,6 +35,7 @@ pub struct Appointment {
 
 enum Event {
     News,
+    Tried { is_sound: bool },
     Answered(String, Option<Reply>),
     Copying(Transfer),
     Copied { shard: ShardId, fetch: Box<Fetch>, is_whole: bool },
@@ -86,6 +87,9 @@ pub fn wait_for_seat(
         _ => None,
     });
     let _port = Port::open(peer_address, desk.clone())?;
+
+    let told = sender.clone();
+    super::trial::spawn(data.into(), move |is_sound| told.send(Event::Tried { is_sound }).is_ok())?;
 
     let (began, shared) = (Instant::now(), Arc::new(RwLock::new(identity.clone())));
     let has_data_of = storage::has_data_of(config, name);
@@ -186,6 +190,7 @@ impl Waiting {
         let now = self.began.elapsed();
         match event {
             Event::News => self.set_identity(self.identity().revised(self.desk.config())),
+            Event::Tried { is_sound } => self.spare.set_disk_is_sound(is_sound),
             Event::Answered(name, reply) => {
                 self.calling.remove(&name);
                 reply.into_iter().for_each(|reply| self.spare.handle_reply(now, reply));

@@ -35,6 +35,19 @@ fn a_node_that_its_spare_cannot_reach_can_be_drained() {
 }
 
 #[test]
+fn a_spare_whose_disk_takes_no_write_leaves_the_seat_to_another() {
+    let cluster = start(1, 2, NEVER);
+    // No file can be written where a folder is.
+    let trial = cluster.data_dir("eu-spare-0").join("trial");
+    eventually("the obstacle", || {
+        _ = fs::remove_file(&trial);
+        fs::create_dir(&trial).ok()
+    });
+    await_line(&cluster, "eu-spare-0", "takes no seat while its disk fails");
+    assert!(succeeds(&cluster, "drain eu-0").contains("eu-spare-1 holds seat eu-0"));
+}
+
+#[test]
 fn a_drain_fails_if_the_node_gets_its_seat_back() {
     let cluster = start(1, 1, SOON);
     thread::scope(|scope| {
