@@ -10,4 +10,4 @@
 
 **Cost.** One number in the checkpoint. `TIME` can be ahead of the stamp by a microsecond for each script of a burst. Scripts that change nothing are reads at any replica, and may still share a time. To order them would cost each a commit.
 
-**Test.** `each_logged_script_sees_a_later_time_than_the_last`.
+**Test.** `each_logged_script_sees_a_later_time_than_the_last`. `known_bug_scripts_that_change_nothing_share_their_time` shows what is left.

@@ -72,6 +72,8 @@ pub struct Carried {
     pub events: crate::EventClasses,
     pub counting_debt: CountingDebt,
     pub unshared: crate::UnsharedStrings,
+    /// The least token that the shard may give a job. It is zero below level 4.
+    pub next_token: u64,
 }
 
 impl Context {

@@ -4,8 +4,9 @@
 
 use super::StreamId;
 use super::keys::{ById, ByName};
+use super::line::Line;
 use super::{Title, long_part};
-use crate::collections::{Named, Tree};
+use crate::commands::streams::leases::LEASES;
 use level::Prices;
 use level::fixed::size;
 
@@ -15,7 +16,7 @@ pub struct ConsumerGroup {
     pub(super) consumers: ByName<Consumer>,
     pub(super) pending: ById<Pending>,
     /// The pending entries that a read may claim, longest idle first.
-    line: Tree<InLine>,
+    line: Line,
     /// Counts deliveries, to order those of one millisecond.
     pub(super) turns: u64,
     ownerless: usize,
@@ -61,31 +62,6 @@ pub struct Pending {
     pub(super) turn: Option<u64>,
 }
 
-/// A turn and an id. Its position is the date.
-#[derive(Clone)]
-struct InLine([u8; 24]);
-
-impl Named for InLine {
-    const IS_BUNCHED: bool = true;
-
-    fn name(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl InLine {
-    fn new(turn: u64, id: StreamId) -> InLine {
-        let mut name = [0; 24];
-        name[..8].copy_from_slice(&turn.to_be_bytes());
-        name[8..].copy_from_slice(&id.to_bytes());
-        InLine(name)
-    }
-
-    fn id(&self) -> StreamId {
-        StreamId::from_bytes(*self.0.last_chunk().expect("it ends with the id"))
-    }
-}
-
 impl Consumer {
     pub fn pending_count(&self) -> usize {
         self.owned.len()
@@ -102,7 +78,7 @@ impl ConsumerGroup {
             cursor,
             consumers: ByName::default(),
             pending: ById::default(),
-            line: Tree::default(),
+            line: Line::new(name == LEASES),
             turns: 0,
             ownerless: 0,
             name_bytes: name.len(),
@@ -157,7 +133,22 @@ impl ConsumerGroup {
 
     /// The pending entries that a read may claim, with the dates of their deliveries, earliest first.
     pub fn line(&self) -> impl Iterator<Item = (u64, StreamId)> {
-        self.line.iter().map(|(since, it)| (since, it.id()))
+        self.line_from(0)
+    }
+
+    pub fn line_from(&self, rank: usize) -> impl Iterator<Item = (u64, StreamId)> {
+        self.line.iter_from(rank)
+    }
+
+    /// In the group of leases, the rank in line of the first job from `id` on that has had fewer than `most` tries.
+    /// It calls `pay` for each such number of tries that there is.
+    pub fn rank_of_next_with_tries(
+        &self,
+        id: StreamId,
+        most: u64,
+        pay: impl Fn(),
+    ) -> Option<usize> {
+        self.line.rank_of_next_below((id, self.pending(id)?), most, pay)
     }
 
     /// Makes the consumer if it is new, and lets `change` set its times.
@@ -189,12 +180,9 @@ impl ConsumerGroup {
     pub fn redate(&mut self, id: StreamId, change: impl FnOnce(u64) -> u64) {
         let Some(pending) = self.pending.get_mut(id) else { return };
         self.turns = self.turns.wrapping_add(1);
-        if let Some(turn) = pending.turn.replace(self.turns) {
-            self.line.remove(pending.since, &InLine::new(turn, id).0);
-        }
-        pending.since = change(pending.since);
-        let place = InLine::new(self.turns, id);
-        self.line.insert(pending.since, &place.0, place.clone());
+        self.line.remove(id, pending);
+        (pending.since, pending.turn) = (change(pending.since), Some(self.turns));
+        self.line.insert(id, pending);
     }
 
     /// Takes a pending entry out of the line, since the entry itself is gone.
@@ -207,9 +195,7 @@ impl ConsumerGroup {
     /// Returns whether the entry was pending.
     pub fn forget(&mut self, id: StreamId) -> bool {
         let Some(pending) = self.pending.remove(id) else { return false };
-        if let Some(turn) = pending.turn {
-            self.line.remove(pending.since, &InLine::new(turn, id).0);
-        }
+        self.line.remove(id, &pending);
         if let Some((name, owner)) =
             pending.owner.as_ref().and_then(|it| self.consumers.get_mut(it))
         {
@@ -228,9 +214,7 @@ impl ConsumerGroup {
             consumer.owned.insert(id, ());
             name.clone()
         });
-        if let Some(place) = pending.turn.map(|turn| InLine::new(turn, id)) {
-            self.line.insert(pending.since, &place.0, place.clone());
-        }
+        self.line.insert(id, &pending);
         self.ownerless += usize::from(owner.is_none());
         self.weight += self.pending_weight(&pending);
         self.pending.insert(id, pending);

@@ -353,12 +353,12 @@ fn with_pairs(reply: &Reply) -> String {
 #[test]
 fn a_take_of_several_pairs_uses_the_first_that_has_a_job_and_names_it() {
     let mut rig = Rig::new();
-    let take = "WB.TAKE high h 100 OR low l COUNT 2 OR other l";
+    let take = "WB.TAKE high h 100 OR low l COUNT 2 OR other t";
     assert_eq!(rig.run(take), Reply::NilArray);
     for line in ["RPUSH other o", "RPUSH low a b c", "RPUSH high x"] {
         rig.run(line);
     }
-    for expected in ["x#1 high h", "a#1 b#1 low l", "c#1 low l", "o#1 other l", ""] {
+    for expected in ["x#1 high h", "a#1 b#1 low l", "c#1 low l", "o#1 other t", ""] {
         assert_eq!(with_pairs(&rig.run(take)), expected);
     }
     // A job that is due in an earlier pair comes before a new one in a later pair.
@@ -389,6 +389,89 @@ fn a_pair_that_only_buries_jobs_passes_the_take_on_and_an_error_changes_nothing(
     assert_eq!(rig.read("LLEN dead"), Reply::Integer(0));
     assert_eq!(with_pairs(&rig.run("WB.TAKE high h 10 OR low l TRIES 1 dead")), "a#1 low l");
     assert_eq!(rig.read("LLEN dead"), Reply::Integer(1));
+}
+
+#[test]
+fn a_take_refuses_two_lists_with_one_stream() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH low a");
+    for pairs in ["OR low h", "OR low l OR other h", "OR low l OR other l BLOCK 0"] {
+        assert_error(rig.run(&format!("WB.TAKE high h 10 {pairs}")), "ERR each list needs");
+    }
+    assert_eq!(rig.read("LLEN low"), Reply::Integer(1));
+}
+
+impl Rig {
+    /// Leases so many jobs of `q` for a minute.
+    fn lease_thousands(&mut self, thousands: usize) {
+        for _ in 0..thousands {
+            self.run(&format!("RPUSH q{}", numbered("old", 1000)));
+            while !self.lease("60000 COUNT 1000").is_empty() {}
+        }
+    }
+}
+
+#[test]
+fn any_number_of_spent_jobs_hide_no_due_job_of_their_own_pair_or_a_later_one() {
+    let mut rig = Rig::new();
+    rig.run("RPUSH q retried");
+    let retried = rig.token("60000");
+    rig.lease_thousands(100);
+    rig.run("RPUSH low spent spent spent");
+    rig.run("WB.TAKE low l 60000 COUNT 3");
+    for line in ["t 70000 first", "t 72000 second", "t 900000 early", "l 70000 third"] {
+        rig.run(&format!("WB.LATER {line}"));
+    }
+    rig.run(&format!("WB.DEFER t {retried} 71000"));
+    rig.run("RPUSH low fourth");
+    rig.restart();
+    rig.wait(1, 80 * SECOND);
+    for expected in ["first#1 q t", "second#1 q t", "third#1 low l", "fourth#1 low l", ""] {
+        assert_eq!(with_pairs(&rig.run("WB.TAKE q t 60000 OR low l TRIES 1 dead")), expected);
+    }
+}
+
+#[test]
+fn a_later_pair_gets_no_turn_while_deleted_entries_hide_a_due_job() {
+    let mut rig = Rig::new();
+    rig.lease_thousands(20);
+    for line in ["XTRIM t MAXLEN 0", "WB.LATER t 70000 urgent", "RPUSH low a"] {
+        rig.run(line);
+    }
+    rig.wait(1, 80 * SECOND);
+    let takes = (0..100).map(|_| with_pairs(&rig.run("WB.TAKE q t 60000 OR low l")));
+    let takes = Vec::from_iter(takes);
+    assert_eq!(
+        Vec::from_iter(takes.iter().filter(|it| !it.is_empty())),
+        ["urgent#1 q t", "a#1 low l"]
+    );
+    assert_eq!(takes[0], "", "one take can clear them all");
+}
+
+#[test]
+fn tokens_go_on_rising_when_their_stream_is_deleted() {
+    let (mut rig, mut tokens) = (with_long_tokens(), Vec::new());
+    rig.run(&format!("XADD high {}-0 f v", 1u64 << 52));
+    rig.run("WB.LATER high 5 job");
+    // The envelopes are a microsecond apart, so their tokens run ahead of them.
+    for _ in 0..3 {
+        let steps = [
+            "WB.LATER t 9000 job WITHTOKEN",
+            "DEL t",
+            "RPUSH q a b",
+            "WB.TAKE q t 9 COUNT 2",
+            "DEL t",
+        ];
+        let ops = Vec::from_iter(steps.repeat(40).into_iter().map(command));
+        for replies in rig.send(1, &ops).chunks(steps.len()) {
+            let Reply::Integer(token) = replies[0].1 else { panic!("{replies:?}") };
+            tokens.push(token);
+            tokens.extend(jobs(&replies[3].1).iter().map(|it| it.0));
+        }
+        rig.restart();
+    }
+    assert!(tokens.len() == 360 && tokens.is_sorted_by(|a, b| a < b), "{tokens:?}");
+    assert!(tokens[359] < 1 << 52, "another stream's ID has raised them");
 }
 
 #[test]

@@ -213,6 +213,19 @@ fn each_logged_script_sees_a_later_time_than_the_last() {
     assert_eq!(caught_up as u64, rig.state.keyspace.calendar().date(rig.time).nanos() / 1000);
 }
 
+/// Such a script is a read, which any replica answers by itself. To give it a time of its own would take a commit.
+#[test]
+#[should_panic(expected = "they share a time")]
+fn known_bug_scripts_that_change_nothing_share_their_time() {
+    let mut rig = Rig::new();
+    rig.run("SET key value");
+    let now = scripting(&["eval_ro", "return redis.call('TIME')", "0"]);
+    let [first, second] =
+        [1, 2].map(|salt| rig.state.read(Database::ZERO, &now, rig.time, salt).reply);
+    assert!(matches!(first, Reply::Array(_)), "{first:?}");
+    assert_ne!(first, second, "they share a time");
+}
+
 /// The results are those of Redis 7.0 and 8.8.
 #[test]
 fn bit_reads_large_numbers_as_redis_does() {
