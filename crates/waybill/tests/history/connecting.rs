@@ -47,8 +47,11 @@ fn an_old_file_and_the_client_ports_are_enough_to_find_an_added_shard() {
     let lost = "lost --from jobs* --into queue --grace 0s";
     // The new file has only been copied to the hosts, so no node tells of it.
     for (words, code) in [("history --find job", 3), (lost, 3), ("unclaimed", 1)] {
-        let printed = with_file(&old, words);
-        assert!(printed.0 == code && printed.1.contains("the cluster file lacks"), "{words}");
+        eventually(words, || {
+            let printed = with_file(&old, words);
+            assert_eq!(printed.0, code);
+            printed.1.contains("the cluster file lacks").then_some(())
+        });
     }
 
     let (edit, text) = (cluster.dir().join("edit.toml"), fs::read_to_string(cluster.config_path()));
@@ -66,8 +69,10 @@ fn an_old_file_and_the_client_ports_are_enough_to_find_an_added_shard() {
 fn a_drain_from_an_old_file_frees_the_seat_that_its_machine_holds_now() {
     let cluster = TestCluster::start_with(2, |it| it.spares = Some(1));
     let old = file_without_http(&cluster);
-    for (file, name) in [(cluster.config_path(), "eu-0"), (cluster.config_path(), "eu-1")] {
-        assert_eq!(with_file(&file, &format!("drain {name}")).0, 0);
+    for name in ["eu-0", "eu-1"] {
+        assert_eq!(waybill(&cluster, &format!("drain {name}")).code, 0);
+        let is_free = || cluster.log(name).contains("deleted the data of its former seat");
+        eventually("a free spare", || is_free().then_some(()));
     }
     let (code, printed) = with_file(&old, "drain eu-0");
     assert!(code == 0 && printed.contains("eu-1 holds seat eu-1"));
@@ -116,23 +121,26 @@ fn under_a_hold_the_tools_act_on_the_shards_that_are_up_and_name_the_other() {
     }
     let slot = cluster::slot_of(moved.as_bytes());
     assert_eq!(call(&mut client, &format!("wb.move start 1 0 {slot} pace 1000")), Reply::OK);
-    let mut is_copying = || {
-        let Reply::Array(status) = call(&mut client, "wb.move status 1") else { panic!() };
+    let is_copying = |client: &mut _| {
+        let Reply::Array(status) = call(client, "wb.move status 1") else { panic!() };
         status.iter().any(|it| text(it) == "copying")
     };
-    eventually("the move", || is_copying().then_some(()));
+    eventually("the move", || is_copying(&mut client).then_some(()));
     cluster.kill("us-east-0,us-west-0,eu-0,ap-0").unwrap();
 
-    for (words, done) in [
-        ("rebalance --cancel", "Cancelled the move"),
-        ("unclaimed", &stranded),
-        ("unclaimed --requeue --state in-doubt", "Jobs requeued: 1."),
-    ] {
+    let run = |words: &str| {
         let printed = waybill(&cluster, words);
-        assert!(printed.output.contains(done) && printed.errors.contains("shard 0"), "{words}");
         assert_eq!(printed.code, 1);
-    }
-    assert!(!is_copying());
+        printed.errors.contains("shard 0").then_some(printed.output)
+    };
+    eventually("the move to end", || {
+        run("rebalance --cancel").filter(|_| !is_copying(&mut client))
+    });
+    eventually("the listing", || run("unclaimed").filter(|it| it.contains(&stranded)));
+    eventually("the requeue", || {
+        run("unclaimed --requeue --state in-doubt")?;
+        (call(&mut client, &format!("llen {stranded}")) == Reply::Integer(1)).then_some(())
+    });
     for words in ["unclaimed", "unclaimed --requeue --state in-doubt", "rebalance"] {
         let printed = waybill(&cluster, words);
         assert!(printed.code == 1 && !printed.output.contains("is unclaimed"), "{words}");

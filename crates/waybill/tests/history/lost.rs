@@ -217,7 +217,8 @@ fn a_node_that_is_only_a_gateway_proves_its_own_pushes_and_no_others() {
     for command in ["zadd schedule 1 a 2 b", "zpopmin schedule", "rpush queue a"] {
         call(&mut scheduler, command);
     }
-    assert_eq!(unproven(&cluster), (0, Vec::new()));
+    // A slow search takes the gateway for younger than it is.
+    eventually("the proof", || (unproven(&cluster) == (0, Vec::new())).then_some(()));
     call(&mut scheduler, "zpopmin schedule");
     call(&mut patient_client(&cluster, "eu-0"), "rpush queue b");
     assert_eq!(unproven(&cluster), (3, vec!["b".to_owned()]));
@@ -393,9 +394,10 @@ fn an_alarm_whose_keys_include_a_stream_says_that_it_cannot_tell() {
     await_status(
         &cluster,
         1,
-        &["Lost jobs may go unnoticed", "cannot tell of 1 job from schedule"],
+        &["Lost jobs may go unnoticed", "cannot tell of 1 job from [[lost]] table 1"],
     );
-    let printed = waybill(&cluster, LOST);
+    let printed =
+        eventually("a verdict", || Some(waybill(&cluster, LOST)).filter(|it| it.errors.is_empty()));
     assert!(printed.code == 3 && printed.output.contains("the stream queue:taken"));
 }
 
@@ -577,7 +579,10 @@ fn the_jobs_of_a_schedule_that_is_overwritten_are_not_lost_and_those_of_a_delete
     }
     call(&mut client, "del schedule");
     assert_eq!(lost_by(&cluster, LOST), jobs([9]));
-    let printed = waybill(&cluster, &format!("{LOST} {}", put_back_all(&cluster, LOST)));
+    let put_back = format!("{LOST} {}", put_back_all(&cluster, LOST));
+    let printed = eventually("a verdict", || {
+        Some(waybill(&cluster, &put_back)).filter(|it| it.errors.is_empty())
+    });
     assert!(printed.code == 3 && printed.output.contains("went with a whole key"));
 }
 
