@@ -1,4 +1,4 @@
-//! `WB.LEDGER`, by which `waybill unclaimed` lists the shards that run while another is down.
+//! `WB.LEDGER`, which lists the ledger of one shard, and so works while another is down.
 
 use bytes::Bytes;
 use cluster::ShardId;
