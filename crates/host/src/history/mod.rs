@@ -86,6 +86,8 @@ struct Inbox {
     /// The time at which the replica first caught up after its start.
     first_current: Option<Time>,
     data_bytes: u64,
+    /// See [`History::leave_to_neighbours`].
+    neighbours_bytes: u64,
     status: Status,
     outages: Outages,
 }
@@ -120,6 +122,11 @@ impl History {
 
     pub fn set_size(&self, size: u64) {
         self.config.iter().for_each(|it| it.lock().expect("no holder panics").size = size);
+    }
+
+    /// Says how much of the disk's free room the node's other replicas may need.
+    pub fn leave_to_neighbours(&self, bytes: u64) {
+        self.inbox().neighbours_bytes = bytes;
     }
 
     /// Opens a folder to search it, whether or not a node is using it.
@@ -185,12 +192,13 @@ impl History {
     /// Writes the records that wait. Those that an error hits are dropped, and the history can go on.
     pub fn write(&self) -> io::Result<()> {
         let files = &mut *self.files();
-        let (batches, data_bytes, first_current) = {
+        let (batches, needed_bytes, first_current) = {
             let inbox = &mut *self.inbox();
             (inbox.bytes, files.own().through) = (0, files.own().through.max(inbox.applied));
-            (std::mem::take(&mut inbox.batches), inbox.data_bytes, inbox.first_current)
+            let needed_bytes = inbox.data_bytes + inbox.neighbours_bytes;
+            (std::mem::take(&mut inbox.batches), needed_bytes, inbox.first_current)
         };
-        let (mut outcome, mut dropped_bytes) = (self.limit(files, data_bytes), 0);
+        let (mut outcome, mut dropped_bytes) = (self.limit(files, needed_bytes), 0);
         if let Some(time) = first_current {
             outcome = outcome.and(self.undone().end(&self.disk, time));
         }
@@ -316,12 +324,12 @@ impl History {
         }
     }
 
-    /// Shrinks the history as far as it would take room that the log or the next checkpoint may need.
-    fn limit(&self, files: &mut Files, data_bytes: u64) -> io::Result<()> {
+    /// Shrinks the history as far as it would take room that the log, the next checkpoint or another replica may need.
+    fn limit(&self, files: &mut Files, needed_bytes: u64) -> io::Result<()> {
         let Some(config) = &self.config else { return Ok(()) };
         let Config { size, log_size } = *config.lock().expect("no holder panics");
         let room = self.disk.free_bytes()?.saturating_add(files.bytes());
-        let spare = room.saturating_sub(log_size.saturating_add(data_bytes));
+        let spare = room.saturating_sub(log_size.saturating_add(needed_bytes));
         files.set_limit(size, spare.max(room / SHARE_OF_SMALL_DISK))
     }
 

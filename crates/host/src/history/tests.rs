@@ -72,6 +72,21 @@ fn it_leaves_room_for_the_log_and_the_next_checkpoint() {
 }
 
 #[test]
+fn it_gives_way_to_the_nodes_other_replicas_too() {
+    let disk = SimulatedDisk::default();
+    disk.set_capacity(Some(8 * MIB));
+    let history = history_on(&disk);
+    for stamp in 1..=200 {
+        apply(&history, stamp, noise(32 << 10), 2 * MIB);
+        history.write().unwrap();
+    }
+    assert!(disk.used_bytes() >= MIB / 2);
+    history.leave_to_neighbours(2 * MIB);
+    history.write().unwrap();
+    assert!(disk.used_bytes() <= 8 * MIB / SHARE_OF_SMALL_DISK);
+}
+
+#[test]
 fn what_a_stalled_disk_cannot_take_is_a_gap_until_a_peer_fills_it() {
     let [history, peer] = [(); 2].map(|()| history_on(&SimulatedDisk::default()));
     for stamp in 1..=70 {

@@ -90,6 +90,10 @@ impl Capacity {
         };
     }
 
+    pub fn claimed_by_others(&self) -> u64 {
+        self.others.bytes
+    }
+
     pub fn most_data_bytes(&self) -> u64 {
         let log = self.least_log_bytes();
         // Its own files never take the margin, so something else has filled the disk.
