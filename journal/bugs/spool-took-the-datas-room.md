@@ -11,3 +11,6 @@
 **Cost.** Data that grows during an outage of the store can now cost the archive a gap.
 
 **Tests.** `a_spool_gives_its_room_to_data_that_grows` in `crates/sim/tests/cluster/archive.rs`, and `the_spools_change_no_limit_and_get_only_what_all_the_data_leaves` in `crates/host`.
+
+**A wrong first fix.** It derived the spool's room from the limit on data, which is 0 on a disk that something else has filled. A second tester filled one for 5 s, and the whole spool was deleted.
+The room now follows the sizes alone, and a log that merely could be larger takes none of a spool's (`a_spool_stays_on_a_disk_that_something_else_fills_unless_the_data_needs_its_room`).

@@ -17,3 +17,6 @@ For an archive with no list, `restore` goes by the addresses in its applied file
 A cluster that runs, but cannot reach its store, still looks stopped.
 
 **Tests.** `an_archive_that_cannot_be_read_is_not_taken_for_an_unused_one` and `a_copy_keeps_out_of_an_archive_that_lists_no_machines_as_that_of_release_0_2` in `crates/waybill/tests/seats/rehearsing.rs`.
+
+A node that has data is taken for one of the archive's own cluster, unless that note keeps it out. The first fix forgot the note, so a second rehearsal on the same machines got in.
+Machines that have run a cluster of the same name, made by `form`, still pass for the owners of an archive of 0.2 that has no applied file.

@@ -95,17 +95,24 @@ impl Capacity {
     }
 
     pub fn most_data_bytes(&self) -> u64 {
-        let log = self.least_log_bytes();
         // Its own files never take the margin, so something else has filled the disk.
-        if self.space.free_bytes < log / 16 {
-            return 0;
-        }
+        if self.is_filled() { 0 } else { self.room_for_data() }
+    }
+
+    fn is_filled(&self) -> bool {
+        self.space.free_bytes < self.least_log_bytes() / 16
+    }
+
+    fn room_for_data(&self) -> u64 {
+        let log = self.least_log_bytes();
         let room = self.space.used_bytes.saturating_add(self.free_bytes());
         room.saturating_sub(self.others.bytes + with_margin(log)) / 2
     }
 
     pub fn sizes(&self) -> Sizes {
-        let share = self.unclaimed_share() / 3 * 2;
+        // A larger log is no reason to give a spool up.
+        let left = self.unclaimed_share().saturating_sub(with_margin(self.space.spooled_bytes));
+        let share = if self.is_filled() { 0 } else { left / 3 * 2 };
         let for_data = (self.data_bytes / 16).next_multiple_of(LEAST_RESERVE_BYTES);
         Sizes {
             log_bytes: self.wanted_log_bytes.min(self.least_log_bytes().saturating_add(share)),
@@ -120,7 +127,7 @@ impl Capacity {
     }
 
     fn unclaimed_share(&self) -> u64 {
-        2 * self.most_data_bytes().saturating_sub(self.data_bytes) / (self.others.replicas + 1)
+        2 * self.room_for_data().saturating_sub(self.data_bytes) / (self.others.replicas + 1)
     }
 
     fn free_bytes(&self) -> u64 {
@@ -198,6 +205,15 @@ mod tests {
         };
         assert_eq!(limits(10_000, 1000), limits(0, 1000));
         assert_eq!([1000, 11_000].map(|data| limits(0, data)[1]), [21_464, 1464]);
+    }
+
+    #[test]
+    fn a_spool_stays_on_a_disk_that_something_else_fills_unless_the_data_needs_its_room() {
+        for free in [0, 10, 100] {
+            let mut capacity = replica(free, 50, 2);
+            capacity.space.spooled_bytes = 40 * MIB;
+            assert!(capacity.room_for_spool() / 4 * 3 >= 40 * MIB, "with {free} MiB free");
+        }
     }
 
     #[test]

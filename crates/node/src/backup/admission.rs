@@ -134,6 +134,8 @@ impl Admission {
         has_plan: bool,
         is_in_place: bool,
     ) -> Result<Standing> {
+        // A copy that was kept out has not run in the cluster whose archive this is.
+        let is_in_place = is_in_place && !self.is_doubted();
         let own = if has_plan { Standing::Granted } else { Standing::Open };
         let owners = match self.read_owners(config) {
             _ if has_plan && self.is_granted() => return Ok(own),

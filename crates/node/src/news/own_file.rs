@@ -77,6 +77,16 @@ pub(crate) fn has_saved_news(folder: &Path) -> bool {
     NEWS.path(folder).exists()
 }
 
+/// The file is written before its copy, so one that has only a copy left counts as damaged.
+fn read_first(folder: &Path) -> Result<Found<Saved>> {
+    Ok(match NEWS.read(folder)? {
+        Found::Absent if COPY.path(folder).exists() => {
+            Found::Damaged(anyhow::anyhow!("{} is missing", NEWS.path(folder).display()))
+        }
+        found => found,
+    })
+}
+
 impl OwnFile {
     /// Refuses a file that every node would refuse.
     pub fn read(path: &Path) -> Result<OwnFile> {
@@ -157,7 +167,7 @@ impl OwnFile {
         Folder::finish_changes(folder).with_context(|| {
             format!("cannot finish the restore or the undo that was begun in {}", folder.display())
         })?;
-        let mut saved = NEWS.read(folder)?;
+        let mut saved = read_first(folder)?;
         if let Found::Damaged(why) = &saved {
             warn!("{why:#}");
             saved = COPY.read(folder)?;
@@ -183,7 +193,7 @@ impl OwnFile {
         let (folder, news) = (self.data_folder(name)?, self.read_news(name)?);
         let config = self.in_force(Some(name), &news).map_or(self.config.clone(), |it| it.1);
         let last = Folder::revision_at(folder, &config.cluster, name).unwrap_or(0);
-        let is_damaged = matches!(NEWS.read(folder)?, Found::Damaged(_));
+        let is_damaged = matches!(read_first(folder)?, Found::Damaged(_));
         ensure!(
             !is_damaged || last <= config.revision || config.node_ids().count() > 1,
             "{} is damaged, and had revision {last} of the cluster file, with its users. Copy that \
@@ -219,7 +229,7 @@ impl OwnFile {
     /// In the order in which they must be written.
     fn files_of(&self, name: &str, news: &News) -> Result<Vec<(PathBuf, Vec<u8>)>> {
         let (folder, mut files) = (self.data_folder(name)?, Vec::new());
-        if matches!(NEWS.read(folder)?, Found::Damaged(_)) {
+        if matches!(read_first(folder)?, Found::Damaged(_)) {
             files.push((folder.join(UNSURE), Vec::new()));
         }
         let saved = encode(&Saved { cluster: self.config.cluster.clone(), news: news.clone() });
@@ -242,6 +252,23 @@ mod tests {
     use cluster::{Holder, NodeId};
 
     use super::*;
+
+    #[test]
+    fn news_that_is_missing_gives_way_to_its_copy() {
+        let site = tempfile::tempdir().unwrap();
+        let text = "cluster = 'c'\n[[node]]\nname = 'a'\nregion = 'eu'\ndata = '.'\nshards = [0]\n\
+            client = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+        let own = OwnFile::with_text(&site.path().join("cluster.toml"), text.into()).unwrap();
+        let file = Edition {
+            revision: 2,
+            time: 5,
+            text: format!("revision = 2\n{text}"),
+            ..Edition::default()
+        };
+        own.save_news("a", &file.into()).unwrap();
+        NEWS.remove(site.path()).unwrap();
+        assert_eq!(own.read_news("a").unwrap().file.map(|it| it.revision), Some(2));
+    }
 
     #[test]
     fn an_appointment_under_release_0_2_still_follows_the_last_restore() {

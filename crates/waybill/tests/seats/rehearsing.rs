@@ -174,6 +174,14 @@ fn a_copy_keeps_out_of_an_archive_that_lists_no_machines_as_that_of_release_0_2(
     await_finding(&copy, "may be the archive of another cluster");
     assert_eq!(objects(store.path()), before);
 
+    // A second rehearsal finds data on its disks, and may be unable to read the store.
+    copy.kill("all").unwrap();
+    std::os::unix::fs::symlink("loop", own.join("loop")).unwrap();
+    restore_all(&copy, &format!("{from} --replace"));
+    fs::remove_file(own.join("loop")).unwrap();
+    copy.start("all").unwrap();
+    assert!(copy.data_dir("eu-0").join("own-archive").exists());
+
     fs::remove_file(copy.data_dir("eu-0").join("own-archive")).unwrap();
     await_archive(&copy, store.path());
 }
