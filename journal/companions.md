@@ -27,5 +27,6 @@ A suspicion does not close the receipt. Otherwise a weak doubt, which the shard 
 ## What is left
 
 - Once the ledger is an eighth full, a pipeline that is dropped on a shared connection or for an `OOM` has its job only in the history.
+- A cluster client splits a pipeline among nodes. The pop's node sees a lone pop with a timely reply, and the other sees only a read, so neither can list the job. `known_bug_a_job_is_listed_if_another_part_of_a_cluster_clients_pipeline_fails` shows that.
 - Below level 4 a shard lists every weak doubt.
 - A pipeline whose pop is answered before its failing command has arrived counts as two.

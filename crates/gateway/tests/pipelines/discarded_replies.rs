@@ -256,3 +256,17 @@ fn a_suspected_job_that_is_never_sent_still_goes_back() {
     worker.close();
     assert_eq!(worker.fate(), Fate::Undelivered);
 }
+
+/// A cluster client sends each part of a pipeline through a connection of its own, and usually to another node.
+#[test]
+#[should_panic(expected = "the dropped job is not listed")]
+fn known_bug_a_job_is_listed_if_another_part_of_a_cluster_clients_pipeline_fails() {
+    let mut worker = Worker::new("redis-py");
+    let other = worker.rig.client();
+    worker.rig.send(other, "GET foo\r\n");
+    worker.send("LPOP bar\r\n");
+    worker.get_job();
+    worker.rig.gateway.handle_link_down(worker.rig.now, NEAR[1]);
+    assert_eq!(worker.rig.wait(other, 1600), ["-TRYAGAIN"]);
+    assert_eq!(worker.fate(), Fate::InDoubt, "the dropped job is not listed");
+}

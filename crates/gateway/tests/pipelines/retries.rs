@@ -43,9 +43,7 @@ fn go_redis_is_kept_from_repeating_a_pipeline_however_much_of_it_has_come() {
             for rest in ["", "\r\nINCR bar", "\r\nGET bar"] {
                 let reply = |name| refusal(entrance, Some(name), &format!("{first}{rest}"));
                 assert!(reply("go-redis(,go1.23)").starts_with("-TRYAGAIN\t"));
-                let is_plain = entrance == Entrance::Plain || rest.is_empty();
-                let start = if is_plain { "-TRYAGAIN " } else { "-TRYAGAIN\t" };
-                assert!(reply("redis-py").starts_with(start));
+                assert!(reply("redis-py").starts_with("-TRYAGAIN "));
             }
         }
     }

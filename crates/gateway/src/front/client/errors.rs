@@ -20,7 +20,7 @@ impl Client {
             Failure::reply_of_full_database(plan.database())
         } else if plan.request().is_some_and(wire::Op::is_watched) {
             failure.reply_to_watched()
-        } else if is_cluster && !self.may_be_repeated(command) {
+        } else if is_cluster && !self.profile.retries_safely() && !self.may_be_repeated(command) {
             failure.reply_with_tab()
         } else if !command.begins_pipeline() || !self.profile.may_be_go_redis() {
             // Only go-redis retries on the plain address, and only for a pipeline's first reply.

@@ -181,6 +181,12 @@ impl Profile {
         self.is_go_redis() || self.library.is_empty() && self.writes_lower_case
     }
 
+    /// redis-py repeats only the refused command, and gives each try its own timeout. If it raised the error instead,
+    /// it would drop the jobs that other nodes have given the same pipeline.
+    pub fn retries_safely(&self) -> bool {
+        self.is_named("redis-py")
+    }
+
     pub fn is_glide(&self) -> bool {
         self.is_named("glide")
     }
