@@ -10,6 +10,8 @@
 
 We did not keep the watch for the next `EXEC` instead. A copy may come through another connection, and the next transaction on this one may be another caller's.
 
+**Wrong guess.** The watches were first looked for in the op, which a refusal for overload or for a share has dropped by then. An independent test found that. The plan now says so itself.
+
 **Cost.** A program that restarts from `WATCH` after `TRYAGAIN` must do so after this error too. `waybill import` does. The checkers hold it to all the promises of `TRYAGAIN`.
 
 **Test.** `a_watched_transaction_gets_no_error_that_a_library_retries`. The simulator's judge also checks that in every run.

@@ -11,6 +11,7 @@
 **Cost.** A caller that does get each reply has needless entries around a fault: GLIDE with 300 workers on ten connections had 82 in four cuts. `Doubt` has a new field, which level 4 reads.
 
 **Wrong guess.** A command first counted from when it was taken up. A pipeline of 32 MB then had only 243 of its 917 jobs listed, since most of it waited in the socket.
+A companion also counted as answered once its reply was made. An independent test then killed a node amid 20 MB of replies, and lost up to 72 of 400 jobs. The reply must now have left.
 
 **Tests.** `discarded_replies.rs` in the tests of `gateway` and `sim`, and `weak_doubts_are_listed_but_never_fill_the_ledger`.
 The scenes of `admission.rs` pipeline pops beside refused pushes, and demanded an empty ledger. They now demand exactly as many entries as the clients got timely jobs beside a failed command.

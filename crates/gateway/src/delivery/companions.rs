@@ -2,7 +2,7 @@
 //!
 //! Many libraries give their caller either all the replies of a pipeline or its first error. The protocol does not mark
 //! pipelines, so a pop's *companions* are all the commands that were unanswered together with it. Its receipt stays open
-//! until they have their replies, and its items are in doubt if the node fails one of them or leaves it unanswered.
+//! until their replies have left, and its items are in doubt if the node fails one of them or leaves it unanswered.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub struct Companions {
     waiting: VecDeque<(Duration, Popped)>,
     /// The receipts of so many of the first stay open even once their replies are confirmed.
     kept_open: usize,
+    /// The companions of so many of the first have their replies, which end by this position of the output.
+    answered: (usize, u64),
     /// The pops that have arrived by then are companions of a command that has failed.
     failed: Option<(Duration, Suspicion)>,
 }
@@ -53,7 +55,7 @@ impl Companions {
         for (_, Popped { shard, receipt, .. }) in &self.waiting {
             shards.get_mut(*shard).deliveries().suspect(*receipt, suspicion);
         }
-        self.release(None, shards);
+        self.let_go(self.waiting.len(), shards);
     }
 
     /// The client has begun a new pipeline.
@@ -70,12 +72,28 @@ impl Companions {
         self.kept_open = self.waiting.len();
     }
 
-    /// Lets go of the pops that were answered before the oldest unanswered command arrived.
-    pub fn release(&mut self, oldest_unanswered: Option<Duration>, shards: &mut Shards) {
-        let is_done = |(answered, _): &mut (Duration, Popped)| {
-            oldest_unanswered.is_none_or(|arrived| *answered < arrived)
-        };
-        while let Some((_, popped)) = self.waiting.pop_front_if(is_done) {
+    /// Lets go of the pops that were answered before the oldest unanswered command arrived, once the replies so far have
+    /// left. The output has been `produced` and `written` up to these positions.
+    pub fn release(
+        &mut self,
+        oldest_unanswered: Option<Duration>,
+        (produced, written): (u64, u64),
+        shards: &mut Shards,
+    ) {
+        while self.answered.1 <= written {
+            self.let_go(self.answered.0, shards);
+            let is_done =
+                |it: &(Duration, _)| oldest_unanswered.is_none_or(|arrived| it.0 < arrived);
+            match self.waiting.partition_point(is_done) {
+                0 => return,
+                count => self.answered = (count, produced),
+            }
+        }
+    }
+
+    fn let_go(&mut self, count: usize, shards: &mut Shards) {
+        self.answered = (0, 0);
+        for (_, popped) in self.waiting.drain(..count) {
             if self.kept_open > 0 {
                 self.kept_open -= 1;
                 shards.get_mut(popped.shard).deliveries().await_companions(popped.receipt, false);

@@ -211,6 +211,25 @@ fn a_job_is_in_doubt_if_its_pipeline_is_never_wholly_answered() {
 }
 
 #[test]
+fn a_job_is_not_confirmed_until_the_rest_of_its_pipelines_replies_have_left() {
+    for (rest_leaves, fate) in [(true, Fate::Confirmed), (false, Fate::InDoubt)] {
+        let mut worker = Worker::new("redis-py");
+        worker.send("LPOP bar\r\nPING\r\n");
+        worker.answer(&[(Outcome::Took, JOB)]);
+        let Worker { rig, id, heard } = &mut worker;
+        rig.advance();
+        rig.gateway.handle_written(rig.now, *id, JOB.len());
+        rig.gateway.handle_delivered(*id, (heard.len() + JOB.len()) as u64);
+        rig.advance();
+        if rest_leaves {
+            rig.gateway.handle_written(rig.now, *id, "+PONG\r\n".len());
+        }
+        worker.close();
+        assert_eq!(worker.fate(), fate);
+    }
+}
+
+#[test]
 fn a_job_is_in_doubt_if_its_library_may_have_timed_its_pipeline_out() {
     for (library, fate) in [("GlidePy", Fate::WeaklyInDoubt), ("redis-py", Fate::Confirmed)] {
         let mut worker = Worker::new(library);

@@ -89,3 +89,32 @@ fn a_cluster_client_may_not_retry_what_may_be_the_last_piece_of_a_pipeline() {
         assert!(rig.listen(client, 2000).starts_with(start));
     }
 }
+
+/// Such a refusal drops the transaction's op at once.
+#[test]
+fn a_watched_transaction_that_an_overloaded_node_refuses_is_not_retried() {
+    let mut rig = Rig::with_queue_of(4000);
+    let [client, other] = [rig.client(), rig.client()];
+    rig.send(client, "WATCH bar\r\n");
+    rig.advance();
+    let read = std::iter::from_fn(|| rig.gateway.poll_request()).find_map(|(_, it)| match it {
+        wire::Request::Read(read) => Some(read.id),
+        _ => None,
+    });
+    let (id, reply) = (read.expect("a watch is a read"), "*3\r\n:1\r\n:1\r\n:1\r\n".into());
+    let answer =
+        wire::Answer { id, stamp: wire::Time::ZERO, valid_until: wire::Time::MAX, reply, work: 0 };
+    rig.respond(NEAR[0], wire::Response::Answer(answer));
+    assert_eq!(rig.wait(client, 1), ["+OK"]);
+    let large = "x".repeat(100_000);
+    let set = format!("*3\r\n$3\r\nSET\r\n$3\r\nbar\r\n$100000\r\n{large}\r\n");
+    rig.send(other, &set);
+    rig.wait(other, 1);
+    rig.send(client, &format!("MULTI\r\n{set}EXEC\r\n"));
+    let replies = rig.listen(client, 400);
+    assert!(
+        replies
+            .contains(&format!("-{} not applied: this node is overloaded", wire::WATCHED_REFUSAL)),
+        "{replies}"
+    );
+}

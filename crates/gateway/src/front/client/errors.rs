@@ -18,7 +18,7 @@ impl Client {
         let (plan, is_cluster) = (command.plan(), self.profile.entrance.is_cluster());
         let reply = if failure == Failure::Full && plan.meets_cap(shards) {
             Failure::reply_of_full_database(plan.database())
-        } else if plan.request().is_some_and(wire::Op::is_watched) {
+        } else if plan.change.as_ref().is_some_and(|it| it.is_watched) {
             failure.reply_to_watched()
         } else if is_cluster && !self.profile.retries_safely() && !self.may_be_repeated(command) {
             failure.reply_with_tab()
