@@ -35,3 +35,18 @@ These seeds failed at `b66527ba`. None gave a wrong answer. [A later sweep](../s
 | 96, 195, 1114 | Answers come 0.5 to 140 ms late in storms: behind input that is not parsed, on a starved node, and behind the pacing of held writes. |
 | 174, 587 | `TRYAGAIN` with no fault in force: a hold lapses in a rolling restart with large values, and a small upload is too slow after an overload. |
 | 254 | A read of a key that has just ended takes 174 ms in a calm run. |
+
+## A second reading
+
+An independent reading of every judge that had changed since 0.2.1 found these too loose. All but the last row are mended.
+
+| Judge | What it let pass | Now |
+|---|---|---|
+| `answer-time` of `waybill check` | Two writes that were both stuck at a shard without a majority excused each other for 10 s | A younger write is a rival only if it ran |
+| The simulator's answer time | A node that only sent its holds again was taken to have had turns | Attempts count only once a shard has told it to wait |
+| Service after a heal | Any write of a shared key restarted the clock of the commands behind it. A tight share excused every fence | Only a write that took turns does, and only a fence behind a refusal for the share |
+| Short hand-overs | Up to 584 ms, since seed 259 above | 500 ms again, so that seed counts as a failure |
+| Calm latency | After the first convoy, each met notice turns the limit off for a second | Open |
+
+The reading also asked that a younger rival count only if it ran *before* the older write was answered. We did not take that. Two writes that [turn each other away](check-allowed-no-turns.md) are taking turns as the promise means it, and the older often wins.
+So the check still cannot tell such turns from a wait for a release, which only the simulator's judge sees.

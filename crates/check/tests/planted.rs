@@ -772,6 +772,7 @@ fn a_write_takes_turns_only_while_it_has_a_rival() {
     plant(&format!("1 0-3000 {write} \n 2 0-1000 <DEL b c = 0|DEL b = 0>"));
     plant(&format!("1 0-3000 {write} \n 2 0-1000 <DEL b c = 0|MGET b c = [nil nil]>"));
     plant(&format!("1 0-<10100|10101> {write} \n 2 0-10000 DEL b c = 0"));
+    plant(&format!("1 0-3000 {write} \n 2 1-3000 DEL b c = <0|-TRYAGAIN>"));
     // Its node's holdups count only in the stretch that is too long.
     plant(&format!(
         "1 0-4000 {write} \n 2 0-1000 DEL b c = 0 \n holdup <1700-2500|0-800> east 800"

@@ -87,7 +87,7 @@ pub struct Wait {
     pub line: u32,
     pub from: Micros,
     pub until: Micros,
-    /// From the sending to the answer of each other write across shards that named one of its keys.
+    /// From the sending to the answer of each other write across shards that named one of its keys, and was older or ran.
     pub rivals: Vec<Range<Micros>>,
 }
 
@@ -104,9 +104,15 @@ fn rivals_of(batch: &record::Batch, peers: &[record::Batch]) -> Vec<Range<Micros
         !call.0.writes().is_empty() && keys.len() > 1 && !keys.is_disjoint(&own)
     };
     let others = peers.iter().filter(|it| !std::ptr::eq(*it, batch));
-    let mut rivals = Vec::from_iter(
-        others.flat_map(|it| it.calls.iter().filter(competes).map(|call| it.sent..call.2)),
-    );
+    let mut rivals = Vec::new();
+    for other in others {
+        // A younger write that never ran may only have been stuck in the same way.
+        let had_turn = |call: &&record::Call| {
+            other.sent <= batch.sent || call.1.is_success() || call.1.code() == Some("ERR")
+        };
+        let calls = other.calls.iter().filter(competes).filter(had_turn);
+        rivals.extend(calls.map(|call| other.sent..call.2));
+    }
     rivals.sort_by_key(|it| it.start);
     rivals
 }

@@ -199,6 +199,9 @@ fn in_a_fault_a_write_with_a_rival_has_its_time_from_its_last_attempt() {
         history.calls[call].answer =
             Some((sent + millis(answered), Answer::Error("TRYAGAIN".into())));
     }
+    history.attempts = [(0, wire::fingerprint(b"{0}joint"), sent + millis(800))].into();
+    assert!(!flawed.is_excused_by(&[Everywhere], sent + millis(1000)), "nobody told it to wait");
+    flawed.history.deferrals.insert((0, sent + millis(100)));
     let mut is_excused_after = |key: &str, time| {
         flawed.history.attempts =
             [(0, wire::fingerprint(key.as_bytes()), sent + millis(time))].into();

@@ -109,6 +109,9 @@ fn last_step(history: &History, call: &Call, keys: &[String], span: Span) -> Dur
     let keys = keys.iter().map(|it| wire::fingerprint(it.as_bytes()));
     let tried =
         keys.flat_map(|it| history.attempts.range((node, it, span.start)..=(node, it, end)));
+    // A node that nobody has told to wait is only sending its steps again.
+    let was_told = told.clone().next().is_some();
+    let tried = tried.filter(|_| was_told);
     let moved =
         history.maps.changes.iter().map(|it| it.0).filter(|it| (span.start..end).contains(it));
     let steps = told.map(|it| it.1).chain(tried.map(|it| it.2)).chain(moved);

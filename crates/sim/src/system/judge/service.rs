@@ -35,9 +35,13 @@ pub fn check(history: &History, plan: &Plan, excuses: &Excuses) -> Verdict {
     let mut is_shared = Vec::from_iter(history.connections.iter().map(|it| it.hold.is_zero()));
     // By connection, when its last write that may have taken turns was answered. The commands behind that wait too.
     let mut turns_end = vec![Duration::ZERO; history.connections.len()];
+    // And when its last refusal for its user's share was, or one behind that.
+    let mut share_fences_end = turns_end.clone();
     for (id, call) in history.calls.iter().enumerate() {
         let taken_up = call.sent.max(turns_end[call.connection]);
-        if !call.ask.writes().is_empty() && may_meet_hold(&call.ask) {
+        let last_turn = || turn_of(history, plan, excuses, call, taken_up.min(call.answered()));
+        let may_take_turns = !call.ask.writes().is_empty() && may_meet_hold(&call.ask);
+        if may_take_turns && call.answer.is_some() && taken_up < last_turn() {
             turns_end[call.connection] = call.answered();
         }
         is_shared[call.connection] &= may_share(&call.ask);
@@ -53,10 +57,15 @@ pub fn check(history: &History, plan: &Plan, excuses: &Excuses) -> Verdict {
                 let is_cut = ["have already taken effect", "an earlier write"]
                     .iter()
                     .any(|it| text.contains(it));
+                let is_over_share = text.contains("work_share");
+                let is_behind_share = call.sent < share_fences_end[call.connection];
+                if is_over_share || is_cut && is_behind_share {
+                    share_fences_end[call.connection] = span.end;
+                }
                 here.touch(span.clone())
                     || is_cut && anywhere.touch(span)
                     || plan.max_queued_bytes < usize::MAX && (is_cut || text.contains("overloaded"))
-                    || plan.has_tight_share() && (is_cut || text.contains("work_share"))
+                    || plan.has_tight_share() && (is_over_share || is_cut && is_behind_share)
             }
             _ => {
                 let began = || {
