@@ -177,6 +177,11 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [checking-0.3.md](checking-0.3.md): an independent check of the whole job under faults, before release 0.3
 - [quick-tests.md](quick-tests.md): one build and one runner for all tests
 - [steady-tests.md](steady-tests.md): how often the tests of real processes fail by chance
+- [companions.md](companions.md): a pop shares the fate of its pipeline
+- [every-save.md](every-save.md): a hand-out awaits every save, where that takes a few commits
+- [how-tools-connect.md](how-tools-connect.md): every subcommand connects in one way, and says "none" only for all slots
+- [kept-verdicts.md](kept-verdicts.md): verdicts for a shard that is put back
+- [library-set-ups.md](library-set-ups.md): set-ups for libraries that lose or double jobs
 - [quiet-full-runs.md](quiet-full-runs.md): why full runs of the tests kept failing, and the two stages of a run
 - [cost-of-the-redesigns.md](cost-of-the-redesigns.md): what the redesigns cost together
 - [repayments-under-jitter.md](repayments-under-jitter.md): why late messages stalled a shard with short TTLs

@@ -371,3 +371,64 @@ Each file says what is fixed, and what is not.
 - [`waybill check` allowed no turns at held keys](check-allowed-no-turns.md)
 - [Hand-overs put off the error of a request across shards](hand-overs-put-off-an-error.md)
 - [One waiting booking sent all others by holds](one-waiting-booking-sent-all-by-holds.md)
+- [A bad delay dropped a leased job](a-bad-delay-dropped-a-leased-job.md)
+- [redis-py's cluster client could not publish](a-cluster-client-could-not-publish.md)
+- [A confined user learnt forbidden names](a-confined-user-learnt-forbidden-names.md)
+- [A token that Lua had rounded finished another job](a-rounded-token-finished-another-job.md)
+- [`status` advised emptying the only copy of the last writes](advice-to-empty-the-only-copy.md)
+- [`apply` exited with 0 though no node had saved the file](apply-on-full-disks-was-forgotten.md)
+- [A restored node, or one with a damaged file, let removed users in](backup-without-its-users.md)
+- [A bundle carried a strict connection's writes past a refused one](bundle-passed-a-strict-refusal.md)
+- [A bundle passed a write that was tried as a read](bundle-passed-a-tried-write.md)
+- [`--can-stop` counted a fifth voter whose disk took no write](can-stop-counted-a-fifth-voter-with-a-hung-disk.md)
+- [`CLIENT REPLY ON` went unanswered, and `RESET` forgot the library](client-reply-on-went-unanswered.md)
+- [A worker that closed while its pop committed lost the job](closing-worker-lost-its-job.md)
+- [Cluster clients repeated pipelines, and discarded retried pops](cluster-clients-repeated-pipelines.md)
+- [Settings that could not have been meant were accepted silently](doubtful-settings-were-accepted-silently.md)
+- [Cluster clients repeated `EXEC` without its `WATCH`](exec-was-repeated-without-its-watch.md)
+- [`export` and `restore-keys` dated expiries up to 50 ms late](export-dated-expiries-late.md)
+- [`export` dropped jobs in doubt](export-dropped-jobs-in-doubt.md)
+- [GLIDE discarded the pops that it had kept while it reconnected](glide-discarded-pops-that-it-had-kept.md)
+- [Under a hold, a half-close dropped a pipeline's tail](half-close-dropped-a-held-pipelines-tail.md)
+- [The history lacked delayed and dead jobs](history-lacked-delayed-and-dead-jobs.md)
+- [`restore` told a seat's holder that it needed no data](holder-told-it-needs-no-data.md)
+- [`INFO` hung as a reading gateway started](info-hung-as-a-gateway-started.md)
+- [A request that was in doubt when events were turned on had none](job-in-doubt-had-no-event.md)
+- [One job in doubt stopped the scripts of its queue's tag](job-in-doubt-stopped-its-tags-scripts.md)
+- [A node that was killed forgot the jobs of a worker that had just died](killed-node-forgot-a-dead-workers-jobs.md)
+- [Six libraries lost or doubled jobs with the manual's settings](libraries-lost-or-doubled-jobs.md)
+- [The `[[lost]]` alarm was silent when it could not tell](lost-alarm-was-silent-when-it-could-not-tell.md)
+- [`lost` could not ask a node that is only a gateway](lost-could-not-ask-a-gateway.md)
+- [Lua's `bit` differed from Redis's for large numbers](luas-bit-differed-for-large-numbers.md)
+- [The jobs of an overwritten schedule looked lost](overwritten-schedule-looked-lost.md)
+- [A part had no bound on its bytes](part-had-no-bound-on-its-bytes.md)
+- [A pop that waited in a kept port was never late](pop-in-a-kept-port-was-not-late.md)
+- [A job that was promised to a dead node's worker waited out its lease](promised-job-waited-out-its-lease.md)
+- [Pruning deleted kept snapshots after one failed `stat`](pruning-after-a-failed-stat.md)
+- [`lost --put-back` did not ask a machine that had been replaced](put-back-skipped-a-replaced-machine.md)
+- [A read of the stream of leases failed its pipeline](read-of-leases-failed-its-pipeline.md)
+- [`recover` lost writes from before the date that it printed](recover-printed-too-late-a-date.md)
+- [A refused command made the library discard the job beside it](refused-command-discarded-a-job.md)
+- [`remove-shards` dropped a shard's history when it was run again](remove-shards-run-again-dropped-the-history.md)
+- [A requeue threw away a job whose place a newer value had](requeue-threw-a-job-away.md)
+- [`unclaimed --requeue` went on past a failure, and so reordered jobs](requeue-went-on-past-a-failure.md)
+- [A script that was sent again crashed a stopping node](resent-script-crashed-a-stopping-node.md)
+- [A restore that was run again forgot the data that it had replaced](restore-could-not-be-interrupted.md)
+- [The retry of an applied `WB.ONCE` got `CROSSSLOT`](retry-got-crossslot.md)
+- [The retry of an applied write got `OOM` while one shard was full and another out](retry-got-oom-beside-a-shard-that-was-out.md)
+- [Scripts of one commit shared their `TIME`](scripts-of-one-commit-shared-their-time.md)
+- [A push that waited for its user's share was no follow-up](slowed-push-was-no-follow-up.md)
+- [A damaged small file stopped a node at every start](small-file-stopped-a-node.md)
+- [A spare with a full disk took a seat ahead of a sound one](spare-with-a-full-disk-took-a-seat.md)
+- [While the store was away, the spool made writes get `OOM`](spool-took-the-datas-room.md)
+- [A new shard's spooled log lost its base in a restart](spooled-log-without-its-origin.md)
+- [A stale booking stopped a strict worker](stale-booking-stopped-a-strict-worker.md)
+- [A large pipeline got holes when its first write timed out](stalled-pipeline-got-holes.md)
+- [`status` omitted delayed jobs until a worker had asked](status-omitted-delayed-jobs-without-workers.md)
+- [A take outlived the failed booking ahead of it](take-outlived-its-booking.md)
+- [The subcommands kept their user's hold and stale reads](tools-kept-their-users-hold-and-stale-reads.md)
+- [Without the HTTP ports, the subcommands trusted an old file](tools-trusted-an-old-file.md)
+- [An undone restore left no gap in the history](undone-restore-left-no-gap-in-the-history.md)
+- [An undone restore of one shard tore acknowledged transactions](undone-restore-tore-transactions.md)
+- [An archive that could not be read passed for an unused one](unreadable-archive-passed-for-unused.md)
+- [A correction of the wall clocks moves a date that was given](wall-clock-moves-a-given-date.md)
