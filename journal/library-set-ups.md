@@ -25,6 +25,12 @@ looks like a new one, and a job that a worker drops has been delivered. So the f
 - **Celery.** `balance source` lost none in one run. But it keeps two connections on one node only while no node comes or goes, so we did not rely on it.
   A claim by the task's id would also ignore a repeated publish. But `Task.replace` reuses that id, so the claim is by the message's delivery tag.
 
+## What an independent try found
+
+- **Celery's claim dropped tasks.** Any error of the claim failed a task that had been acknowledged: 4 of 4 on a full shard or under a prefix for keys, and 1 of 4 when a cut used up a time limit.
+  The claim now goes through the transport's client, takes a quarter of a time limit at most, and lets the task run if it fails.
+- **Dramatiq's records fill the shard.** `WB.ONCE` keeps each fetch's reply. With 32 MiB, a hold of ten minutes and messages of 50 kB, `send` got `OOM` after 333 messages. That is the price of the set-up, and its page gives the rule.
+
 ## What no set-up can mend
 
 A worker of RQ or Celery that is killed between its pop and its next write has the job's only copy. Both libraries pop without a record, on Redis too. The history has such a job.

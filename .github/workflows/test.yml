@@ -40,6 +40,8 @@ jobs:
           - cargo run --profile sweep -p waybill-sim -- cluster --from "$FIRST_SEED" --seeds 20000 --keep-going
           - WAYBILL_JITTER=${{ github.run_number }} cargo test -p waybill-sim --features mutations
           - cargo run --release -- check --duration 30m
+          - scripts/resends
+          - scripts/queues setups
           - cargo install --locked cargo-fuzz && scripts/fuzz 600
     env:
       FIRST_SEED: ${{ github.run_number }}000000

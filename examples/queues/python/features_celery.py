@@ -1,5 +1,6 @@
 """Tries Celery's other features, with the worker in another region than the client."""
 
+import json
 import tempfile
 
 from celery import Celery, chain, chord, group
@@ -103,6 +104,15 @@ def events():
 @feature
 def periodic_tasks():
     until(lambda: redis.llen("ticks") >= 2)
+
+
+@feature
+def a_task_whose_claim_is_refused():
+    result = add.apply_async([1, 2], queue="parked")
+    message = redis.rpop("parked")
+    redis.rpush(f"claim:{json.loads(message)['properties']['delivery_tag']}", "of the wrong type")
+    redis.lpush("celery", message)
+    assert result.get() == 3
 
 
 @feature

@@ -1,6 +1,7 @@
 """A transport and a task class under which a Celery worker neither loses nor repeats a task when a node fails."""
 
-from functools import cached_property, partial
+from functools import cache, partial
+from logging import getLogger
 from typing import Any
 from uuid import uuid4
 
@@ -37,14 +38,30 @@ class Transport(stock.Transport):  # type: ignore[misc]
 class OnceTask(celery.Task):  # type: ignore[misc]
     """Claims a message before it runs. A worker that reconnects puts back tasks that it may have begun."""
 
-    @cached_property
-    def claims(self) -> Any:
-        return redis.Redis.from_url(self.app.conf.broker_url, socket_timeout=self.app.conf.redis_socket_timeout)
-
     def before_start(self, *_: Any) -> None:
         # A task with `acks_late` is meant to run again after its worker has died.
         if self.acks_late or self.request.is_eager:
             return
         key, mine = f"claim:{self.request.properties['delivery_tag']}", uuid4().hex.encode()
-        if persist(lambda: self.claims.set(key, mine, nx=True, get=True, ex=CLAIM_SECONDS)) not in (None, mine):
+        # The wait for the claim counts against a time limit, so it may take only a part of that.
+        limits = [*(self.request.timelimit or ()), self.time_limit, self.soft_time_limit]
+        timeout = min((limit / 4 for limit in limits if limit), default=None)
+
+        def claim() -> Any:
+            return claims(self.app, timeout).set(key, mine, nx=True, get=True, ex=CLAIM_SECONDS)
+
+        try:
+            owner = claim() if timeout else persist(claim)
+        except redis.RedisError as error:
+            # The message has been acknowledged, and had better run twice than never.
+            getLogger(__name__).warning("running %s without a claim: %s", self.request.id, error)
+            return
+        if owner not in (None, mine):
             raise celery.exceptions.Ignore
+
+
+@cache
+def claims(app: Any, timeout: float | None) -> Any:
+    """The transport's own client, which has its TLS and its prefix for keys."""
+    options = {"socket_timeout": timeout, "socket_connect_timeout": timeout} if timeout else {}
+    return app.connection_for_write(transport_options=options).channel().client
