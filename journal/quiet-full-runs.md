@@ -6,6 +6,7 @@
 |---|---|---|
 | Three tests of `migrating::` | [The machine's wall clock was corrected](bugs/wall-clock-moves-a-given-date.md) | A test's nodes ignore such corrections. A failed run prints how far the clock moved |
 | `gateways::a_reload_changes_their_number` | [A hang in the product](bugs/info-hung-as-a-gateway-started.md) | Fixed |
+| `seats::joining::a_spare_joins_with_a_token…`, once, at a load of 150 | `certify` did not know a spare that one node had just shown. By reading, the two regions that it asked had yet to hear, or did not answer within a second | The test waits until every node has heard |
 | 15 tests, once each, at loads over 400 | Writes that only set a test up got `TRYAGAIN` or `UNKNOWN` in a stall | Those have a hold |
 
 **Changes to the run.**

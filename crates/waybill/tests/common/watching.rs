@@ -27,10 +27,11 @@ pub fn await_status(cluster: &TestCluster, code: i32, phrases: &[&str]) {
 
 pub fn request(cluster: &TestCluster, node: &str, request: &[u8]) -> (u16, String) {
     let mut stream = TcpStream::connect(cluster.http_addr(node).unwrap()).unwrap();
-    let mut response = String::new();
+    let mut response = Vec::new();
     // A node that refuses a request may hang up before all of it is sent.
     let _ = stream.write_all(request);
-    let _ = stream.read_to_string(&mut response);
+    let _ = stream.read_to_end(&mut response);
+    let response = String::from_utf8_lossy(&response);
     let (head, body) = response.split_once("\r\n\r\n").unwrap_or(("HTTP/1.1 000", ""));
     (head[9..12].parse().unwrap(), body.into())
 }

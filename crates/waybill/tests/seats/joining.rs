@@ -5,6 +5,7 @@ use std::process::Child;
 
 use super::applying::Operator;
 use super::*;
+use crate::common::watching::get;
 
 /// The process of a spare that has joined, which ends when this is dropped.
 struct Joined(Child);
@@ -49,6 +50,11 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
         let name = find(&cluster, "the spare", |it| it["state"] == "spare");
         let line = fs::read_to_string(format!("/proc/{}/cmdline", joined.0.id())).unwrap();
         assert!(!line.contains(&token[..80]));
+        // A subcommand asks only two regions, which may be the last to hear of the spare.
+        for node in cluster.nodes().unwrap() {
+            let has_heard = || get(&cluster, &node.name, "/news").1.contains(&name).then_some(());
+            eventually("every node to hear of the spare", has_heard);
+        }
         operator.runs(&format!("certify --name {name}"), 0, "Wrote");
         cluster.kill("eu-1").unwrap();
         assert_eq!(successor(&cluster, "eu-1"), name);
