@@ -432,3 +432,7 @@ Each file says what is fixed, and what is not.
 - [An undone restore of one shard tore acknowledged transactions](undone-restore-tore-transactions.md)
 - [An archive that could not be read passed for an unused one](unreadable-archive-passed-for-unused.md)
 - [A correction of the wall clocks moves a date that was given](wall-clock-moves-a-given-date.md)
+- [A token was given again after its stream was deleted](a-token-was-given-again-after-a-delete.md)
+- [On a node with several shards, the history kept the data's room](history-kept-the-datas-room.md)
+- [Spent jobs hid a due job, and a later pair got its turn](spent-jobs-hid-a-due-job.md)
+- [Two lists of a take could share a stream](two-lists-shared-a-stream.md)

@@ -302,6 +302,7 @@ fn a_monitor_sees_neither_the_cluster_file_nor_a_hidden_command_under_once() {
     for line in ["ACL SETUSER a >hunter2", "CONFIG SET requirepass hunter2", "WB.ASK hunter2"] {
         shown += &session.send(&format!("WB.ONCE id {line}"));
     }
+    shown += &session.send("WB.ONCE AUTH hunter2");
     shown += &session.send("WB.ASK hunter2");
     let search = session.gateway.poll_search().unwrap();
     session.gateway.handle_found(search.client, resp::Reply::OK);

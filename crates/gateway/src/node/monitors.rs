@@ -75,15 +75,16 @@ impl Monitors {
 /// All that follows the word `AUTH` is hidden, so that a malformed login shows no password either.
 /// So is all that follows a name under `WB.ONCE`, unless that is a command on data.
 fn first_secret(args: &[Bytes]) -> Option<usize> {
-    if let [name, _, inner @ ..] = args
+    if let [name, id, inner @ ..] = args
         && is(name, "wb.once")
         && !inner.is_empty()
+        && !is(id, "auth")
     {
         let is_data =
             keyspace::lookup(&inner[0]).is_some() || wire::LedgerCommand::parse(inner).is_some();
         return (!is_data).then_some(3);
     }
-    let searched = if is(&args[0], "hello") { args } else { &args[..1] };
+    let searched = if is(&args[0], "hello") || is(&args[0], "wb.once") { args } else { &args[..1] };
     searched.iter().position(|word| is(word, "auth")).map(|at| at + 1)
 }
 

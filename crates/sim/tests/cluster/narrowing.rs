@@ -44,17 +44,21 @@ fn a_retry_gets_its_first_reply_once_the_cluster_has_a_second_shard() {
 
 #[test]
 fn a_retry_gets_its_first_reply_once_its_values_are_too_large_to_travel() {
-    // Each holder lends all that it is asked for, and only their sum is too much.
-    let mut script = Script::new(Plan::new(6, 3));
-    let first = script.tag(0);
-    let keys = Vec::from_iter((0..10).map(|it| format!("{}{it}", script.tag(1 + it % 5))));
-    let write = format!("BITOP OR {first}all {}", keys.join(" "));
-    assert_eq!(once(&mut script, "old", &write), "0");
-    for key in keys {
-        assert_eq!(script.call_at(0, &format!("SETRANGE {key} 900000 x")), "900001");
+    // One holder withholds its values. Of five, each lends all that it is asked for, and only their sum is too much.
+    for (shards, count) in [(2, 12), (6, 10)] {
+        let mut script = Script::new(Plan::new(shards, 3));
+        let first = script.tag(0);
+        let keys = Vec::from_iter(
+            (0..count).map(|it| format!("{}{it}", script.tag(1 + it % (shards - 1)))),
+        );
+        let write = format!("BITOP OR {first}all {}", keys.join(" "));
+        assert_eq!(once(&mut script, "old", &write), "0");
+        for key in keys {
+            assert_eq!(script.call_at(0, &format!("SETRANGE {key} 900000 x")), "900001");
+        }
+        assert!(once(&mut script, "new", &write).starts_with("CROSSSLOT"));
+        assert_eq!(once(&mut script, "old", &write), "0");
     }
-    assert!(once(&mut script, "new", &write).starts_with("CROSSSLOT"));
-    assert_eq!(once(&mut script, "old", &write), "0");
 }
 
 #[test]
