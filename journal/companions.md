@@ -24,6 +24,13 @@ A doubt is weak for an `OOM`, for a library that shares its connection, and for 
 
 A suspicion does not close the receipt. Otherwise a weak doubt, which the shard may drop, would take the place of the report that the reply was late or never sent.
 
+## The price
+
+A worker that reads its job, and closes while a later command is unanswered, now has that job listed. Its node sees just what it sees of a pipeline that has timed out.
+A test of the simulator demanded an empty ledger there. It now demands exactly that one entry, and none if the worker has awaited the later reply.
+The former test also showed that replies behind a pop are delayed for a client that is leaving. A unit test now does. We tried a scene with `QUIT` for that, but its reply leaves together with the job, as it did in 0.2.1.
+A client that closes with that `+OK` unread has its job listed, in 20 tries of 20 on either release.
+
 ## What is left
 
 - Once the ledger is an eighth full, a pipeline that is dropped on a shared connection or for an `OOM` has its job only in the history.

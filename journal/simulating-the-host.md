@@ -52,7 +52,7 @@ simulator could catch none of these, since it did not contain the code.
 | Planted bug | Seeds of 40 that fail | |
 |---|---|---|
 | A reply counts as delivered at the first look | 4 | `accounting`: a job is nowhere |
-| Later replies are not delayed for a client that is leaving | 0 | The judge excuses doubt on a torn connection. A scene in `promises.rs` catches it |
+| Later replies are not delayed for a client that is leaving | 0 | The judge excuses doubt on a torn connection. A unit test of `Delivery` covers it |
 | A checkpoint cuts the log one append too late | 15 | `progress` 11, `agreement` 2, `waiters` 1, and one failed assertion |
 | Unapplied envelopes may take the log's whole budget | 10 | `progress` |
 | A fetched state is saved although the log has overtaken it | 0 | The case needs a peer that turns up during the fetch with a longer log than the lender's. The scene in `overtaken_fetch.rs` has one, and every run now checks that no checkpoint takes a disk back |

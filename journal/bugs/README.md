@@ -436,3 +436,4 @@ Each file says what is fixed, and what is not.
 - [On a node with several shards, the history kept the data's room](history-kept-the-datas-room.md)
 - [Spent jobs hid a due job, and a later pair got its turn](spent-jobs-hid-a-due-job.md)
 - [Two lists of a take could share a stream](two-lists-shared-a-stream.md)
+- [Wide bounds on the clock voided every copy of a batch](wide-bounds-voided-every-copy.md)

@@ -122,3 +122,18 @@ impl Delivery {
         news
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_behind_a_pop_wait_for_its_delivery_once_the_input_has_ended() {
+        let mut delivery = Delivery::default();
+        delivery.await_up_to(10);
+        assert_eq!(delivery.write_limit(), u64::MAX);
+        delivery.note_end(|| 0);
+        assert_eq!((delivery.look(|| 10), delivery.write_limit()), (None, 10));
+        assert_eq!((delivery.look(|| 10), delivery.write_limit()), (Some(10), u64::MAX));
+    }
+}

@@ -243,7 +243,7 @@ impl Query {
 }
 
 impl Found {
-    /// The answer to [`TakesAt`] of a node that has no replica, and has been running since this time.
+    /// The answer to `TakesAt` of a node that has no replica, and has been running since this time.
     pub fn of_gateway(lone_takes: Vec<LoneTakes>, started: Time) -> Found {
         let outages = vec![Span { after: 0, through: started.nanos() }];
         Found { lone_takes, outages, ..Found::default() }

@@ -122,20 +122,32 @@ fn a_reply_that_the_host_of_a_dying_worker_acknowledges_is_in_the_ledger() {
     script.end();
 }
 
-/// Written at once, the later reply would draw a reset, as if the pop's had gone unread.
+/// One that closes ahead of the later reply may have timed a pipeline out, and dropped the job with it.
 #[test]
-fn a_worker_that_reads_its_job_and_closes_ahead_of_a_later_reply_leaves_no_doubt() {
-    let mut script = Script::new(Plan::new(1, 4));
-    let (producer, worker) = (script.client(0), script.client(3));
-    script.ask(producer, write("RPUSH {0}q i1"));
-    let pop = script.send(worker, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1")]);
-    script.wait(60);
-    script.send(worker, vec![write("APPEND {0}a 1,")]);
-    script.finish(pop);
-    script.hang_up(worker, false);
-    script.wait(2000);
-    assert_eq!(script.ask(producer, Ask::Unclaimed("{0}q".into())), "[]");
-    script.end();
+fn a_worker_that_reads_its_job_and_closes_leaves_a_doubt_only_ahead_of_a_later_reply() {
+    for awaits_later_reply in [true, false] {
+        let mut script = Script::new(Plan::new(1, 4));
+        let (producer, worker) = (script.client(0), script.client(3));
+        script.ask(producer, write("RPUSH {0}q i1"));
+        let pop = script.send(worker, vec![write("LMPOP 2 {0}q {0}1 LEFT COUNT 1")]);
+        script.wait(60);
+        let later = script.send(worker, vec![write("APPEND {0}a 1,")]);
+        script.finish(if awaits_later_reply { later } else { pop });
+        script.hang_up(worker, false);
+        script.wait(2000);
+        let ledger = script.ask(producer, Ask::Unclaimed("{0}q".into()));
+        if awaits_later_reply {
+            assert_eq!(ledger, "[]");
+        } else {
+            assert!(
+                ledger.starts_with("[[1 i1 ") && ledger.ends_with(" n3 in-doubt]]"),
+                "{ledger}"
+            );
+            assert_eq!(ledger.matches("i1").count(), 1);
+        }
+        assert_eq!(script.ask(producer, write("LMPOP 2 {0}q {0}2 LEFT COUNT 1")), "nil");
+        script.end();
+    }
 }
 
 #[test]
