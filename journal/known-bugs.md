@@ -3,6 +3,24 @@
 [The manual](../docs/known-issues.md) lists what is wrong today, and [bugs/](bugs/README.md) has an entry for each numbered bug. This page has the simulator's failures.
 A seed replays with `waybill-sim cluster --replay SEED`, on the commit that is named.
 
+## Reproductions on real processes, before release 0.3.0
+
+Independent tests of 0.2.1 had left 106 scripts, each for a bug or for what a fix might break. Each ran once on the product of `4705a04c`, on a busy machine. These 17 still show. A script that needs a race may have passed by luck.
+
+| What shows | State |
+|---|---|
+| Lettuce's and redis-rs's cluster clients push twice, RQ loses a job at a warm shutdown, and Celery one behind HAProxy | These four scripts have the former set-ups. With [the new ones](library-set-ups.md), `scripts/resends` and `scripts/queues setups` show none of it |
+| [A corrected wall clock moves a date](bugs/wall-clock-moves-a-given-date.md) | Open, with a test |
+| Large writes evict each other. Replies behind a held read, slow readers and a full ledger outgrow the node. Spent jobs stop their queue | Open, with no test yet |
+| Searches of a backlog stop their shard. Workers on many queues fill theirs | Open |
+| `add-shards` takes a joined holder's name. Restored spares take no seats. Replacing every machine locks the tools out. A stuck log pipe keeps a node from exiting | Open, with no test yet |
+| A region and one more node of four replicas are out | Outside the promises |
+
+Another 15 scripts pair jobs in one commit, or several gateways, with the other features. All held, and the nine for jobs held with three gateways in each node too.
+Four of those for gateways at first saw only one, since their flood ended each batch with `PING`, and such a connection is never lent. They held with a read in its place.
+
+A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole. No default seeds beyond those of the tests have run on it.
+
 ## Default seeds after release 0.2.0
 
 The goal was 2,000 new seeds. On a busy machine 935 ran, and 26 failed. Just before release 0.2.1, 612 more ran, and 6 failed. No judge reported a lost or repeated job, a wrong value or a crash.
