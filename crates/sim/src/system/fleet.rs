@@ -55,6 +55,12 @@ pub struct Fleet {
     /// The most packets that a node can send to others in a second
     #[arg(long, default_value_t = Capacity::VM.packets_per_second)]
     pub packets: f64,
+    /// So many nodes in each region are starved: they wait for their cores, and can send only half of those packets
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub starved: usize,
+    /// The longest that those wait for a core
+    #[arg(long, value_name = "MS", default_value_t = 60)]
+    pub core_wait: u64,
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     pub warmup: u64,
     #[arg(long, value_name = "MS", default_value_t = 1000)]
@@ -139,6 +145,7 @@ impl Fleet {
         world.wait_until_whole()?;
         // The clocks' first votes are wide, and last for longer in a larger region.
         world.run_for(Duration::from_secs(4) + Duration::from_millis(80) * self.shards.into())?;
+        self.starve(&mut world, capacity);
         let mut clients = Clients::new(self, &mut world, dice);
         clients.run_for(&mut world, Duration::from_millis(self.warmup))?;
 
@@ -170,6 +177,20 @@ impl Fleet {
             sent: for_each(operations, &counts, world.plan()),
             most_packets: first_region(&world).map(packets_of).fold(0.0, f64::max),
         })
+    }
+
+    /// Each region has its starved nodes in other shards, as far as there are enough.
+    fn starve(&self, world: &mut World, capacity: Capacity) {
+        let capacity = Capacity {
+            packets_per_second: capacity.packets_per_second / 2.0,
+            longest_wait_for_core: Duration::from_millis(self.core_wait),
+            ..capacity.with_cores(0.5)
+        };
+        let (shards, count) = (usize::from(self.shards), self.starved * REGIONS);
+        for index in 0..count {
+            let node = world.plan().host(index * shards / count, index % REGIONS);
+            world.set_capacity(node, capacity);
+        }
     }
 }
 
