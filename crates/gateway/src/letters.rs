@@ -9,7 +9,7 @@ use crate::event::ClientId;
 use crate::front::client::Client;
 use crate::node::readers::commons::Share;
 use crate::node::readers::tally::Tally;
-use crate::node::readers::{Charter, Dispatch, Duty, Order, REVIEW_EVERY, Report};
+use crate::node::readers::{Charter, Dispatch, Duty, Order, REVIEW_EVERY, Report, ThreadTime};
 use crate::{Gateway, Reach};
 
 pub struct Letter(Body);
@@ -71,9 +71,11 @@ impl Gateway {
         self.node.duty.as_ref().is_some_and(|duty| duty.has_retired)
     }
 
-    /// Says for what share of the time its thread has lately worked, or waited for a core in the middle of a turn.
-    pub fn set_busy(&mut self, share: f32) {
-        (self.busy, self.next_review) = (share, Duration::ZERO);
+    /// Says how its thread has spent the time since the last call.
+    pub fn note_thread_time(&mut self, time: ThreadTime) {
+        let reads = self.node.server.stats.plain_reads;
+        self.busy = time.busy(reads - std::mem::replace(&mut self.reads_counted, reads));
+        self.next_review = Duration::ZERO;
     }
 
     /// The next letter, and whom it is for. Take all events first, since they may concern its connection.

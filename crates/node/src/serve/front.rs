@@ -191,8 +191,9 @@ impl Front {
             && same == thread
             && then < now
         {
-            let busy = in_turns.max(used - used_then);
-            self.side.gateway_mut().set_busy(busy.div_duration_f32(now - then));
+            let time =
+                gateway::ThreadTime { period: now - then, worked: used - used_then, in_turns };
+            self.side.gateway_mut().note_thread_time(time);
         }
     }
 

@@ -1,7 +1,8 @@
 //! Decides how many reading gateways the load needs, and which gateway should pass connections on.
 //!
 //! It goes by the share of the time that each thread is busy. One that shares its core is full with less CPU time, and
-//! another thread may find a core that is free.
+//! another thread may find a core that is free. But one that serves few reads is slow only because its machine is starved.
+//! More threads would wait for the same cores, and each would send its own packets.
 
 use std::time::Duration;
 
@@ -16,12 +17,32 @@ const EASY: f32 = 0.7;
 const CALM: Duration = Duration::from_secs(2);
 /// With fewer plain reads in a second, a reading gateway would have nothing to take over.
 const READS_MIN: f32 = 5000.0;
+/// Below this many in a second, the wait for a core does not count. A quarter of a core serves them, even one by one.
+const READS_MIN_FOR_WAITS: f32 = 15_000.0;
 /// The first gateway counts as busier by this, so that it has time left for writes and pops.
 const KEPT_FOR_WRITES: f32 = 0.3;
 /// Connections are passed on only between gateways that differ by this.
 const UNEVEN: f32 = 0.25;
 /// The reports show the effect of a change only after this long.
 const SETTLING: Duration = Duration::from_millis(110);
+
+/// How a gateway's thread has spent some time.
+#[derive(Clone, Copy)]
+pub struct ThreadTime {
+    pub period: Duration,
+    pub worked: Duration,
+    /// This has any wait for a core in the middle of a turn.
+    pub in_turns: Duration,
+}
+
+impl ThreadTime {
+    /// The share of it in which the thread counts as busy, if it has taken so many plain reads meanwhile.
+    pub(crate) fn busy(self, reads: u64) -> f32 {
+        let has_many = reads as f32 >= READS_MIN_FOR_WAITS * self.period.as_secs_f32();
+        let busy = if has_many { self.in_turns.max(self.worked) } else { self.worked };
+        busy.div_duration_f32(self.period)
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Change {
@@ -115,6 +136,16 @@ mod tests {
         assert_eq!(change(1.0, 60e3, &[]), Some((50, Change::Start(2))));
         assert_eq!(change(0.1, 0.0, &[1.0, 1.0]), Some((0, Change::Start(2))));
         assert_eq!(change(0.1, 0.0, &[1.0, 1.0, 1.0]), Some((0, Change::Start(1))));
+    }
+
+    #[test]
+    fn a_gateway_that_is_only_starved_gets_no_readers() {
+        let [period, worked, in_turns] = [1000, 400, 990].map(Duration::from_millis);
+        let starts = |reads| {
+            let busy = ThreadTime { period, worked, in_turns }.busy(reads);
+            change(busy, reads as f32, &[]).is_some()
+        };
+        assert_eq!([8000, 25_000].map(starts), [false, true]);
     }
 
     #[test]

@@ -23,6 +23,7 @@ use wire::GatewayId;
 
 use crate::config::Config;
 use crate::event::ClientId;
+pub use balance::ThreadTime;
 use commons::Commons;
 use tally::Tally;
 
@@ -66,7 +67,7 @@ pub enum Order {
 pub struct Report {
     /// The roll call that this report answers, if any.
     pub answers: Option<u64>,
-    /// See [`crate::Gateway::set_busy`].
+    /// See [`crate::Gateway::note_thread_time`].
     pub busy: f32,
     /// In how many shards it can read by the nearest replica.
     pub readable: usize,
