@@ -1,5 +1,6 @@
 //! One pipelined client connection of the load generator.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
@@ -50,11 +51,16 @@ pub(super) struct Request<Op> {
 
 #[derive(Debug)]
 pub(super) enum Failure {
-    Refused,
-    Unknown,
+    /// This and the next have the server's error, or else what the generator saw.
+    Refused(Cow<'static, str>),
+    Unknown(Cow<'static, str>),
     Unsent,
     Unexpected(String),
 }
+
+pub(super) const UNANSWERED: Failure = Failure::Unknown(Cow::Borrowed("no reply came"));
+pub(super) const REDIRECTED: Failure = Failure::Refused(Cow::Borrowed("MOVED, and not sent again"));
+pub(super) const STALE: Failure = Failure::Refused(Cow::Borrowed("STALE"));
 
 pub(super) type Answer<Op> = (Request<Op>, Result<Reply, Failure>);
 
@@ -170,12 +176,12 @@ impl<Op> Connection<Op> {
         (self.socket, self.output, self.written, self.input) = (None, Vec::new(), 0, Vec::new());
         if let Some(replication) = &mut self.replication {
             let unconfirmed = replication.unconfirmed.drain(..);
-            answers.extend(unconfirmed.map(|(request, _)| (request, Err(Failure::Unknown))));
+            answers.extend(unconfirmed.map(|(request, _)| (request, Err(UNANSWERED))));
             (replication.in_flight, replication.has_uncovered_writes) = (false, false);
         }
         for awaited in self.awaited.drain(..) {
             if let Awaited::Request(sent) = awaited {
-                let failure = if self.has_written { Failure::Unknown } else { Failure::Unsent };
+                let failure = if self.has_written { UNANSWERED } else { Failure::Unsent };
                 answers.push_back((sent.request, Err(failure)));
             }
         }
@@ -305,8 +311,8 @@ impl<Op> Connection<Op> {
 pub(super) fn classify(reply: Reply) -> Result<Reply, Failure> {
     let Reply::Error(error) = reply else { return Ok(reply) };
     Err(match error.split([' ', '\t']).next().unwrap_or_default() {
-        "UNKNOWN" => Failure::Unknown,
-        code if REFUSALS.contains(&code) => Failure::Refused,
+        "UNKNOWN" => Failure::Unknown(error),
+        code if REFUSALS.contains(&code) => Failure::Refused(error),
         _ => Failure::Unexpected(error.into_owned()),
     })
 }

@@ -15,10 +15,12 @@ use monitor::histogram::Histogram;
 use resp::Reply;
 use rustc_hash::FxHashMap;
 
-use super::connection::{Answer, Connection, Endpoint, Failure, Inbox, Kind, Request, Sent, Wait};
+use super::connection::{
+    Answer, Connection, Endpoint, Failure, Inbox, Kind, REDIRECTED, Request, Sent, Wait,
+};
 use super::jobs::{Account, Job};
 use super::taking::token_and_item;
-use super::tally::{Class, Micros, SECOND, Tally};
+use super::tally::{Class, Errors, Micros, SECOND, Tally};
 
 const REDIAL_MS: std::ops::Range<u64> = 250..750;
 const NOTES_MAX: usize = 5;
@@ -36,6 +38,7 @@ pub(super) struct Measurements {
     pub wrong: BTreeSet<String>,
     /// Examples of why connections failed.
     pub broken: BTreeSet<String>,
+    pub errors: Errors,
 }
 
 pub(super) struct Pool<Op> {
@@ -163,7 +166,7 @@ impl<Op> Pool<Op> {
             connection.close(&mut self.inbox.answers);
         }
         let Inbox { answers, moved } = &mut self.inbox;
-        answers.extend(moved.drain(..).map(|(sent, _)| (sent.request, Err(Failure::Refused))));
+        answers.extend(moved.drain(..).map(|(sent, _)| (sent.request, Err(REDIRECTED))));
         answers.retain(|(request, outcome)| request.kind != Kind::Parked || outcome.is_ok());
     }
 
@@ -230,7 +233,7 @@ impl<Op> Pool<Op> {
         let map = self.endpoint(endpoint).map.as_ref().expect("only routed requests are moved");
         let failure = match map.follow(redirect) {
             Err(error) => Failure::Unexpected(format!("MOVED {redirect}: {error:#}")),
-            Ok(_) if sent.redirects >= REDIRECTS_MAX => Failure::Refused,
+            Ok(_) if sent.redirects >= REDIRECTS_MAX => REDIRECTED,
             Ok(server) => match self.usable(endpoint, server) {
                 Some(connection) => return connection.send_again(sent),
                 None => Failure::Unsent,
@@ -279,10 +282,13 @@ impl<Op> Pool<Op> {
 
     pub fn count_failure(&mut self, class: Class, request: &Request<Op>, failure: &Failure) {
         self.endpoint(request.connection).map.iter().for_each(|map| map.doubt());
+        if let Failure::Refused(error) | Failure::Unknown(error) = failure {
+            self.measured.errors.count(format!("{}: {error:.200}", class.name()), 1);
+        }
         let misses = &mut self.tally(class, request, request.due).misses;
         match failure {
-            Failure::Refused => misses.refused += 1,
-            Failure::Unknown => misses.unknown += 1,
+            Failure::Refused(_) => misses.refused += 1,
+            Failure::Unknown(_) => misses.unknown += 1,
             Failure::Unsent => misses.unsent += 1,
             Failure::Unexpected(error) => {
                 misses.wrong += 1;
@@ -328,7 +334,7 @@ impl<Op> Pool<Op> {
             .is_some()
         {
             self.account.pushed.0.insert(id);
-        } else if !matches!(answer.1, Err(Failure::Refused | Failure::Unsent)) {
+        } else if !matches!(answer.1, Err(Failure::Refused(_) | Failure::Unsent)) {
             self.account.perhaps_pushed.0.insert(id);
         }
     }
@@ -349,7 +355,7 @@ impl<Op> Pool<Op> {
             self.tally(class, &answer.0, answer.0.due).misses.nil += 1;
             return None;
         }
-        self.account.perhaps_taken += u64::from(matches!(answer.1, Err(Failure::Unknown)));
+        self.account.perhaps_taken += u64::from(matches!(answer.1, Err(Failure::Unknown(_))));
         self.judge(class, answer, |reply| job_in(reply, job_bytes))
     }
 }
@@ -399,6 +405,6 @@ mod tests {
 
         pool.close();
         assert!(matches!(pool.next_answer(), Some((_, Ok(Reply::Bulk(job)))) if job == "job"));
-        assert!(matches!(pool.next_answer(), Some((_, Err(Failure::Unknown)))));
+        assert!(matches!(pool.next_answer(), Some((_, Err(Failure::Unknown(_))))));
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 
-use super::connection::{Failure, classify};
+use super::connection::{Failure, UNANSWERED, classify};
 use super::jobs::{Account, Job, JobIds};
 use super::loads::{Keys, Setting};
 use super::plan::LoadKind;
@@ -231,10 +231,10 @@ impl Filler<'_> {
         for (ids, push) in sent.into_iter().zip(window) {
             let reply = if is_broken { None } else { client.receive().ok() };
             is_broken = reply.is_none();
-            match reply.map_or(Err(Failure::Unknown), classify) {
+            match reply.map_or(Err(UNANSWERED), classify) {
                 Ok(_) => self.account.pushed.0.extend(ids),
                 Err(failure) => {
-                    if !matches!(failure, Failure::Refused) {
+                    if !matches!(failure, Failure::Refused(_)) {
                         self.account.perhaps_pushed.0.extend(ids);
                     }
                     again.push(*push);

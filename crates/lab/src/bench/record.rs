@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::jobs::{Account, Remains};
 use super::pool::Measurements;
-use super::tally::{Class, Tally};
+use super::tally::{Class, Errors, Tally};
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -35,6 +35,8 @@ pub struct Record {
     pub(super) faults: Vec<FaultMark>,
     pub(super) wrong_examples: BTreeSet<String>,
     pub(super) broken_examples: BTreeSet<String>,
+    #[serde(default)]
+    pub(super) errors: Errors,
     pub(super) account: Account,
     pub(super) remains: Option<Remains>,
     /// Some part could not read its remains.
@@ -99,6 +101,7 @@ impl Record {
         self.connections_failed += other.connections_failed;
         self.faults.extend(other.faults);
         self.add_examples(other.wrong_examples, other.broken_examples);
+        self.errors.add(other.errors);
         self.account.add(&other.account);
         self.is_unchecked |= other.is_unchecked;
         if let Some(theirs) = other.remains {
@@ -118,6 +121,7 @@ impl Record {
             grow_to(&mut self.lag, second).add(&lag);
         }
         self.add_examples(measured.wrong, measured.broken);
+        self.errors.add(measured.errors);
     }
 
     fn add_examples(&mut self, wrong: BTreeSet<String>, broken: BTreeSet<String>) {

@@ -16,6 +16,7 @@ pub const ALL: &str = "all";
 /// A generator that is later than this at p99, or busier than this, distorts what it measures.
 const LAG_LIMIT_MS: f64 = 10.0;
 const BUSY_LIMIT: f64 = 0.85;
+const ERRORS_SHOWN: usize = 8;
 
 /// By class, then by region or [`ALL`].
 pub type Table = BTreeMap<Class, BTreeMap<String, Row>>;
@@ -37,6 +38,8 @@ pub struct Report {
     pub failed: bool,
     pub wrong_answers: u64,
     pub wrong_examples: Vec<String>,
+    /// How often each error came, the commonest first. This covers the warm-up too.
+    pub errors: Vec<(String, u64)>,
     pub generator: GeneratorHealth,
     pub warnings: Vec<String>,
     /// One table for each second.
@@ -99,6 +102,7 @@ impl Report {
                 || jobs.is_some_and(|jobs| jobs.duplicated + jobs.lost + jobs.invented > 0),
             wrong_answers,
             wrong_examples: record.wrong_examples.iter().cloned().collect(),
+            errors: record.errors.commonest_first(),
             warnings: warnings(record, &generator),
             generator,
             timeline: seconds.clone().map(|second| table(record, second..second + 1)).collect(),
@@ -253,6 +257,9 @@ impl Report {
         writeln!(f, "answers    {} wrong", self.wrong_answers)?;
         for example in &self.wrong_examples {
             writeln!(f, "           {example}")?;
+        }
+        for (error, count) in self.errors.iter().take(ERRORS_SHOWN) {
+            writeln!(f, "error      {count} of {error}")?;
         }
         let GeneratorHealth { lag_p99_ms, lag_max_ms, busiest_thread_percent } = self.generator;
         writeln!(

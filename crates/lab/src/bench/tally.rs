@@ -1,5 +1,8 @@
 //! What happened to the requests of one kind, in one region, in one second.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use monitor::histogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +55,34 @@ pub struct Misses {
     pub wrong: u64,
 }
 
+/// How often each error came.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Errors(BTreeMap<String, u64>);
+
+impl Errors {
+    /// Further kinds are counted together.
+    const KINDS_MAX: usize = 100;
+
+    /// Errors that differ only in their numbers are of one kind.
+    pub fn count(&mut self, mut error: String, times: u64) {
+        error.retain(|it| !it.is_ascii_digit());
+        if self.0.len() >= Errors::KINDS_MAX && !self.0.contains_key(&error) {
+            error = "other kinds".into();
+        }
+        *self.0.entry(error).or_default() += times;
+    }
+
+    pub fn add(&mut self, other: Errors) {
+        other.0.into_iter().for_each(|(error, times)| self.count(error, times));
+    }
+
+    pub fn commonest_first(&self) -> Vec<(String, u64)> {
+        let mut errors = Vec::from_iter(self.0.clone());
+        errors.sort_by_key(|&(_, times)| Reverse(times));
+        errors
+    }
+}
+
 /// Latencies and misses count in the second when the request was due.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
@@ -85,5 +116,23 @@ impl Tally {
         for (mine, theirs) in self.active_ms.iter_mut().zip(other.active_ms) {
             *mine |= theirs;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_are_counted_by_kind_and_none_is_dropped() {
+        let (mut first, mut second) = (Errors::default(), Errors::default());
+        first.count("TRYAGAIN shard 7".into(), 2);
+        second.count("TRYAGAIN shard 31".into(), 500);
+        (1..=150).for_each(|length| second.count("x".repeat(length), 1));
+        first.add(second);
+        let errors = first.commonest_first();
+        assert_eq!(errors[0], ("TRYAGAIN shard ".into(), 502));
+        assert_eq!(errors.len(), Errors::KINDS_MAX + 1);
+        assert_eq!(errors.iter().map(|it| it.1).sum::<u64>(), 652);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Arrivals, Resting, Setting, Share, length};
-use crate::bench::connection::{Answer, Endpoint, Failure, Kind, Request};
+use crate::bench::connection::{Answer, Endpoint, Failure, Kind, Request, STALE};
 use crate::bench::generator::Load;
 use crate::bench::jobs::{Job, JobIds};
 use crate::bench::plan::Route;
@@ -115,7 +115,7 @@ impl HotQueue {
     fn judge_finish(&self, id: u64, answer: &Answer<Op>, pool: &mut Pool<Op>) {
         let books = self.taking == Taking::Booking;
         if books && matches!(&answer.1, Err(Failure::Unexpected(it)) if it.contains("STALE")) {
-            return pool.count_failure(Class::Write, &answer.0, &Failure::Refused);
+            return pool.count_failure(Class::Write, &answer.0, &STALE);
         }
         let finished = pool.judge(Class::Write, answer, |it| Taking::is_finished(it).then_some(()));
         if books && finished.is_some() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use resp::Reply;
 
 use super::{Arrivals, Resting, Setting, Share, length};
-use crate::bench::connection::{Answer, Endpoint, Failure, Kind, Request};
+use crate::bench::connection::{Answer, Endpoint, Failure, Kind, Request, STALE};
 use crate::bench::generator::Load;
 use crate::bench::jobs::{HEADER_BYTES, Job, JobIds, filler};
 use crate::bench::pool::Pool;
@@ -224,7 +224,7 @@ fn judge_booking((request, outcome): Answer<Op>, pool: &mut Pool<Op>) -> bool {
         Ok(Reply::Array(parts)) if parts.iter().all(is_one) => None,
         Ok(reply) => Some(Failure::Unexpected(format!("the booking of {jobs:?} got {reply:?}"))),
         // Another worker has the job by now.
-        Err(Failure::Unexpected(error)) if error.contains("STALE") => Some(Failure::Refused),
+        Err(Failure::Unexpected(error)) if error.contains("STALE") => Some(STALE),
         Err(failure) => Some(failure),
     };
     for job in jobs {

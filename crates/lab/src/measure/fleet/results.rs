@@ -139,6 +139,7 @@ fn describe(folder: &Path, name: &str) -> Result<()> {
         parts.push(format!("{percent:.1}% of reads waited, {mean:.1} on average"));
     }
     parts.extend([format!("seals {:.0}", growth("seals_total")), verdict(&report)]);
+    parts.extend(report.errors.first().map(|(error, count)| format!("{count} of {error}")));
     parts.extend(report.warnings.iter().filter(|it| !it.contains("fell behind")).cloned());
     let label = machines.values().next().map_or("", |it| &it.label);
     println!("{name} {label}: {}", parts.join("; "));
@@ -152,7 +153,9 @@ pub(super) fn phases(folder: &Path, name: &str, phases: &[String]) -> Result<()>
         let (from, to) = seconds.split_once('-').context("write a phase as in 10-100:eu")?;
         let timeline = report.timeline.iter().take(to.parse()?).skip(from.parse()?);
         let mut parts = Vec::new();
-        for class in report.latency.keys().filter(|it| [Class::Pop, Class::Read].contains(it)) {
+        for class in
+            report.latency.keys().filter(|it| [Class::Booked, Class::Pop, Class::Read].contains(it))
+        {
             let rows = timeline.clone().flat_map(|second| &second[class]);
             let elsewhere = rows.filter(|(region, _)| ![ALL, faulty].contains(&region.as_str()));
             let rows = Vec::from_iter(elsewhere.map(|(_, row)| row));
