@@ -732,8 +732,7 @@ fn no_bundle_passes_a_save_that_is_tried_as_a_read() {
 }
 
 #[test]
-#[should_panic(expected = "a booking that was never applied has hidden its job")]
-fn known_bug_a_take_passes_over_a_due_job_whose_booking_then_fails() {
+fn a_take_gets_a_due_job_whose_booking_then_fails() {
     let mut scene = Scene::new(Enqueue::Pipeline);
     let token = scene.lease();
     let booking = scene.booking(1, &token);

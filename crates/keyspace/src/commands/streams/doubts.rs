@@ -5,16 +5,19 @@ use timestamp::Time;
 
 use super::leases::LEASES;
 use super::{current, edit, groups};
-use crate::access::{Place, Writer};
+use crate::access::{Place, Present, Writer};
 use crate::command::BLOCK_MILLIS_MAX;
 use crate::context::Context;
 use crate::keyspace::Keyspace;
 use crate::meter::Meter;
 use crate::value::StreamId;
 
+/// No lease or delay is nearly as long, so the postponed jobs stand at the end of their line, in the order of their own dates.
+const POSTPONEMENT: u64 = 10 * BLOCK_MILLIS_MAX;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum JobEdit {
-    /// Makes it due a century later, so that no take gets it.
+    /// Makes it due so much later that no take gets it.
     Postpone,
     /// Undoes that.
     Resume,
@@ -46,6 +49,15 @@ impl Keyspace {
             && stream.has_all(&ids)
     }
 
+    /// Whether a job would be due at `time`, had it not been postponed.
+    pub fn has_postponed_due_job(&self, key: &[u8], time: Time) -> bool {
+        let place = place(key);
+        let entry = self.slot(place.slot).entries.get(place.position, key);
+        let Some(stream) = entry.and_then(|it| it.stream().ok()) else { return false };
+        let first = stream.group(LEASES).and_then(|it| it.first_date_from(POSTPONEMENT));
+        first.is_some_and(|it| it - POSTPONEMENT <= stream.now(Present::new(self, time.nanos())))
+    }
+
     /// Changes jobs as a command would, though nothing can refuse it. It leaves out any that is gone.
     pub fn edit_jobs(
         &mut self,
@@ -66,8 +78,8 @@ impl Keyspace {
             runs * stream.deletion_cost(db.prices()) + ids.len() * db.prices().lookup(),
         );
         let redate = |since: u64| match change {
-            JobEdit::Postpone => since.saturating_add(BLOCK_MILLIS_MAX),
-            _ => since.checked_sub(BLOCK_MILLIS_MAX).unwrap_or(since),
+            JobEdit::Postpone => since.saturating_add(POSTPONEMENT),
+            _ => since.checked_sub(POSTPONEMENT).unwrap_or(since),
         };
         _ = match change {
             _ if ids.is_empty() => Ok(()),

@@ -140,6 +140,11 @@ impl ConsumerGroup {
         self.line.iter_from(rank)
     }
 
+    /// The first date in line that is not below this one.
+    pub fn first_date_from(&self, date: u64) -> Option<u64> {
+        self.line.first_date_from(date)
+    }
+
     /// In the group of leases, the rank in line of the first job from `id` on that has had fewer than `most` tries.
     /// It calls `pay` for each such number of tries that there is.
     pub fn rank_of_next_with_tries(

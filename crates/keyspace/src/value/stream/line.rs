@@ -66,6 +66,10 @@ impl Line {
         })
     }
 
+    pub fn first_date_from(&self, date: u64) -> Option<u64> {
+        self.by_date.nth(self.by_date.rank(date)).map(|(date, _)| date)
+    }
+
     /// The rank of the first entry, from this one on, that has had fewer than `most` deliveries.
     /// It calls `pay` for each such count that there is.
     pub fn rank_of_next_below(

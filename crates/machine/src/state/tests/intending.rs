@@ -185,12 +185,45 @@ fn takes_pass_over_a_job_until_its_booking_has_failed() {
         let done = lease(rig);
         assert_eq!(outcome(rig, part(1, QUEUE, multi([&done[..]]))), Outcome::Replied);
         rig.wait(1, SECOND);
-        assert_eq!(rig.run("wb.take {q}ready {q}taken 9000"), Reply::NilArray);
+        rig.run("rpush {q}ready other");
+        assert!(format!("{:?}", rig.run("wb.take {q}ready {q}taken 9000")).contains("other"));
         assert_eq!(outcome(rig, command(&done)), Outcome::Void);
         assert_eq!(outcome(rig, part(2, QUEUE, multi([&done[..]]))), Outcome::Void);
         settle(rig, id_of(1, QUEUE), has_committed);
         assert_eq!(rig.run("wb.take {q}ready {q}taken 9000") == Reply::NilArray, has_committed);
     }
+}
+
+#[test]
+fn no_take_answers_nil_while_a_job_in_doubt_is_due() {
+    const TAKE: &str = "wb.take {q}ready {q}taken 9000";
+    let rig = &mut Rig::new();
+    rig.run("wb.later {q}taken 9000000000000000 never");
+    let done = lease(rig);
+    rig.run(&format!("{} 500", done.replace("done", "defer")));
+    let spent = lease(rig);
+    rig.run(&format!("{} 500", spent.replace("done", "defer")));
+    rig.run_op(part(1, QUEUE, multi([&done[..]])));
+    assert_eq!([rig.run(TAKE), rig.read(TAKE)], [Reply::NilArray, Reply::NilArray]);
+
+    rig.wait(1, SECOND);
+    let burying = format!("{TAKE} tries 1 {{q}}dead");
+    assert_eq!(outcome(rig, command(&burying)), Outcome::Void);
+    assert_eq!(rig.read("exists {q}dead"), Reply::Integer(0));
+    rig.run(&spent);
+    assert!(rig.read(TAKE).is_error());
+    let blocking = format!("{TAKE} block 0");
+    let second_pair = "wb.take {q}a {q}b 9000 or {q}ready {q}taken";
+    for op in [command(TAKE), command(second_pair), multi(["incr n", &blocking[..]])] {
+        assert_eq!(outcome(rig, op), Outcome::Void);
+    }
+    // Those have taken no place in the stream's line, which would send other bookings by holds.
+    let other = lease(rig);
+    assert_eq!(outcome(rig, part(2, QUEUE, multi([&other[..]]))), Outcome::Replied);
+    let take = OpId { seq: 1, index: 0 };
+    assert_eq!(rig.send(2, &[command(&blocking)])[0].0, Outcome::Parked);
+    let timeout = Batch { cancels: vec![Cancel::timeout(take, None)], ..rig.batch(2, &[]) };
+    assert_eq!(rig.apply(2, vec![timeout])[0].0, Outcome::Void);
 }
 
 #[test]
@@ -265,7 +298,8 @@ fn it_needs_the_rules_that_guard_a_stream() {
         let second = outcome(rig, part(2, QUEUE, multi([&other[..]])));
         assert_eq!(second == Outcome::Void, is_kept);
         rig.wait(1, SECOND);
-        assert_eq!(rig.run("wb.take {q}ready {q}taken 9000") == Reply::NilArray, is_kept);
+        let take = outcome(rig, command("wb.take {q}ready {q}taken 9000"));
+        assert_eq!(take != Outcome::Replied, is_kept);
     }
 }
 

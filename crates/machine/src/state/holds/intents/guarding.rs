@@ -1,13 +1,15 @@
 //! Keeps commands from seeing the jobs that are in doubt.
 //!
-//! The commands for leases go on, since they pass over those jobs or wait only for their own. Any other use of the
-//! stream waits in its line, which keeps new intents away meanwhile.
+//! The commands for leases go on, since they pass over those jobs or wait only for their own. But no take answers nil
+//! while one of them is due. Any other use of the stream waits in its line, which keeps new intents away meanwhile.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::slot_of;
-use keyspace::{Command, Group};
+use cluster::{Database, slot_of};
+use keyspace::{Command, Context, Excess, Group, UndoLog};
+use resp::Reply;
 use wire::holds::AttemptId;
 use wire::{Op, Time};
 
@@ -22,6 +24,48 @@ impl State {
         let intents = &self.tables.holds.intents;
         intents.has_jobs()
             && command.token_in(args).is_some_and(|token| intents.has_any_job(&args[1], &[token]))
+    }
+
+    /// Whether this key has a job in doubt that one of its verdicts would leave due.
+    pub(in crate::state) fn hides_due_job(&self, key: &[u8], time: Time) -> bool {
+        self.tables.holds.intents.has_stream(key) && self.keyspace.has_postponed_due_job(key, time)
+    }
+
+    /// Whether the command is a take that passes over such a job.
+    #[inline]
+    pub(in crate::state) fn passes_due_job(
+        &self,
+        (database, time): (Database, Time),
+        command: &Command,
+        args: &[Bytes],
+    ) -> bool {
+        database == Database::ZERO
+            && command.takes_jobs()
+            && self.tables.holds.intents.has_jobs()
+            && command.keys(args).into_iter().any(|key| self.hides_due_job(key, time))
+    }
+
+    /// Runs such a take. If it gets no other job and cannot park, its request is put off.
+    #[cold]
+    pub(in crate::state) fn take_past_due_job(
+        &mut self,
+        command: &Command,
+        args: &[Bytes],
+        context: &mut Context,
+    ) -> Reply {
+        let is_lone = context.removals.is_none();
+        let can_park = is_lone && command.timeout(args) != Ok(Some(Duration::ZERO));
+        // One that answers nil may have buried jobs.
+        if !can_park && context.undo.is_none() {
+            context.undo = Some(UndoLog::default());
+            context.carried.unshared.clear();
+        }
+        let reply = self.keyspace.execute(command, args, self.tables.stamp, context);
+        if can_park || reply != Reply::NilArray {
+            return reply;
+        }
+        context.meter.stop(Excess::DueKey);
+        Excess::DueKey.reply()
     }
 
     /// The time of the oldest intent on this stream's jobs.
