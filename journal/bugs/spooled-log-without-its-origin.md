@@ -12,6 +12,5 @@
 
 **Test.** `a_shard_that_is_formed_or_restored_while_the_store_is_away_keeps_its_dates_through_a_restart` in `crates/sim/tests/cluster/archive.rs`.
 
-**The spool of a replaced shard** went aside with its folder too. `restore` now links its files into the new one (`a_restore_while_the_store_is_away_loses_neither_the_spool_nor_the_restored_state`).
-The log since the old shard's last checkpoint is in no spool, and **stays out of the archive** unless the restore is undone. Only a running replica makes segments of it, since one disk cannot tell which envelopes have committed.
-`known_bug_a_restore_while_the_store_is_away_leaves_out_the_log_since_the_last_checkpoint` shows that.
+**The spool of a replaced shard** went aside with its folder too. `restore` now links its files into the new one.
+[The log since its last checkpoint](restore-in-an-outage-of-the-store.md) came later.

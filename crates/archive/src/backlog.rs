@@ -1,12 +1,13 @@
 //! The segments that a replica has not heard to be archived.
 //!
 //! They begin in memory. [`Backlog::sync`] moves them to the *spool*, which is files beside the replica's log. That
-//! happens when they take too much memory, and before a checkpoint replaces the log that they could be made from again.
+//! happens when they are overdue or take too much memory, and before a checkpoint replaces the log that they could be
+//! made from again. Only a running replica can do that, since one disk does not tell which envelopes have committed.
 //! Each file is the object that the store is to get. It goes to whichever store the cluster has by then, since another
 //! address may lead to the same objects.
 //!
 //! The log of a shard that was formed or restored builds on its *origin*, the state in which it began. No checkpoint
-//! can make that again, so it is spooled too.
+//! can make that again, so it is spooled too. So is the [legacy](crate::legacy) of a restore that was undone.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +22,7 @@ use prost::Message;
 use replica::tape::{Segment, Still};
 
 use crate::job::Work;
+use crate::legacy::Bequest;
 use crate::name::{Name, Object};
 use crate::progress::Progress;
 use crate::snapshot::{self, OBJECT_BYTES};
@@ -28,6 +30,9 @@ use crate::{Error, Result, Span, log, seal};
 
 /// Behind this many pieces, a segment joins the last one. So a long outage makes few files.
 const SEPARATE_PIECES: usize = 32;
+
+/// A segment with fewer bytes of entries takes in the next one, in memory and in the spool.
+const SMALL_BYTES: usize = OBJECT_BYTES / 8;
 
 const UNFINISHED: &str = "spool-new";
 
@@ -38,10 +43,12 @@ pub fn discard_spool(disk: &dyn Disk) -> std::io::Result<()> {
     spooled.try_for_each(|file| disk.remove(file))
 }
 
-/// The files with a replica's spooled log up to a time. They are whole objects, which any replica of the shard can upload.
+/// The files with a replica's spooled log up to a time, and with its legacy. They are whole objects, which any replica of
+/// the shard can upload.
 pub fn spooled_log(disk: &dyn Disk, until: Time) -> std::io::Result<Vec<String>> {
     let is_log = |file: &String| {
         name_of(file).is_some_and(|it| it.object.snapshot().is_none() && it.object.time() <= until)
+            || Bequest::in_file(file).is_some()
     };
     Ok(disk.list()?.into_iter().filter(is_log).collect())
 }
@@ -59,6 +66,10 @@ pub struct Backlog {
 struct State {
     pieces: BTreeMap<Span, Piece>,
     origin: Option<Origin>,
+    /// What the last file has, while that is small. It is written again with the segments that follow.
+    small_file: Option<Arc<Segment>>,
+    /// With the size of each.
+    legacy: BTreeMap<Bequest, u64>,
     memory_bytes: usize,
     spooled_bytes: u64,
     needless_files: Vec<String>,
@@ -123,6 +134,10 @@ impl Backlog {
                     state.insert(Span { from: after, to: through, context }, piece);
                 }
                 Some(name) => _ = of_snapshots.insert(name, bytes),
+                None if let Some(bequest) = Bequest::in_file(&file) => {
+                    state.spooled_bytes += bytes;
+                    state.legacy.insert(bequest, bytes);
+                }
                 None => state.needless_files.push(file),
             }
         }
@@ -161,10 +176,36 @@ impl Backlog {
                 state.pieces.iter().filter(|it| matches!(it.1.place, Place::Spool { .. }));
             match spooled.next_back().map(|it| *it.0) {
                 Some(last) => self.discard(&mut state, &last),
-                None => state.set_origin(None),
+                None if state.origin.is_some() => state.set_origin(None),
+                None => Vec::from_iter(state.legacy.keys().copied())
+                    .iter()
+                    .for_each(|it| state.drop_bequest(it)),
             }
         }
         state.spooled_bytes < before
+    }
+
+    /// Whether a crash would lose any of it.
+    pub(crate) fn is_volatile(&self) -> bool {
+        let state = self.state();
+        state.memory_bytes > 0 || matches!(state.origin, Some(Origin::Memory(..)))
+    }
+
+    pub(crate) fn next_bequest(&self) -> Option<Bequest> {
+        self.state().legacy.keys().next().copied()
+    }
+
+    /// Gives the object to `upload`, and then forgets it. One that is damaged is given up.
+    pub(crate) fn hand_on(
+        &self,
+        bequest: Bequest,
+        upload: impl FnOnce(Bytes) -> Result<u64>,
+    ) -> Result<u64> {
+        let result = self.read_file(bequest.file(), bequest.name).and_then(upload);
+        if matches!(result, Ok(_) | Err(Error::Unreadable { .. })) {
+            self.state().drop_bequest(&bequest);
+        }
+        result
     }
 
     /// Whether a sync has more to do than to spool the log.
@@ -204,15 +245,13 @@ impl Backlog {
         }
         let last = state.pieces.last_key_value().filter(|(span, piece)| {
             let has_room = matches!(&piece.place, Place::Memory(it)
-                if Arc::strong_count(it) == 1 && it.entries.len() < OBJECT_BYTES / 8);
+                if Arc::strong_count(it) == 1 && it.entries.len() < SMALL_BYTES);
             has_room && state.pieces.len() > SEPARATE_PIECES && follows(span, &segment)
         });
         if let Some(span) = last.map(|it| *it.0)
             && let Some(Piece { place: Place::Memory(last), .. }) = state.remove(&span)
         {
-            let mut last = Arc::unwrap_or_clone(last);
-            last.entries.append(&mut segment.entries);
-            segment = Segment { through: segment.through, level: segment.level, ..last };
+            segment = joined(Arc::unwrap_or_clone(last), &segment);
         }
         let span = Span::of(&segment);
         if !state.pieces.contains_key(&span) {
@@ -249,19 +288,20 @@ impl Backlog {
 
     /// The object in a file of the spool. One that is damaged is given up, and other replicas have its segments.
     pub(crate) fn read(&self, name: Name) -> Result<Bytes> {
+        self.read_file(file_of(&name), name).inspect_err(|_| match name.object {
+            Object::Log { context, after, through } => {
+                self.discard(&mut self.state(), &Span { from: after, to: through, context });
+            }
+            object => self.drop_origin_if(|it| it == object.time()),
+        })
+    }
+
+    fn read_file(&self, file: String, name: Name) -> Result<Bytes> {
         let object =
-            self.disk.read(&file_of(&name)).map_err(|it| it.to_string()).and_then(|it| {
+            self.disk.read(&file).map_err(|it| it.to_string()).and_then(|it| {
                 seal::is_sound(&name, &it).then_some(it).ok_or("it is damaged".into())
             });
-        object.map_err(|why| {
-            match name.object {
-                Object::Log { context, after, through } => {
-                    self.discard(&mut self.state(), &Span { from: after, to: through, context });
-                }
-                object => self.drop_origin_if(|it| it == object.time()),
-            }
-            Error::Unreadable { name: file_of(&name), why }
-        })
+        object.map_err(|why| Error::Unreadable { name: file, why })
     }
 
     /// Makes all that it has durable, and deletes the files that are no longer needed. This waits for the disk.
@@ -318,20 +358,28 @@ impl Backlog {
     }
 
     fn spool(&self, segments: &[Arc<Segment>]) -> io::Result<()> {
-        let (span, object) = log::seal(self.shard, segments);
+        let former = self.state().small_file.clone();
+        let former = former.filter(|it| follows(&Span::of(it), &segments[0]));
+        let all = Vec::from_iter(former.iter().chain(segments).cloned());
+        let (span, object) = log::seal(self.shard, &all);
         let bytes = object.len() as u64;
         self.check_room(bytes)?;
         self.write(&self.file(&span), &object)?;
+        let is_small = all.iter().map(|it| it.entries.len()).sum::<usize>() < SMALL_BYTES;
+        let join = || all[1..].iter().fold(Segment::clone(&all[0]), |it, next| joined(it, next));
+        let small_file = is_small.then(|| Arc::new(join()));
         let mut state = self.state();
+        let former_since = former.and_then(|it| state.pieces.get(&Span::of(&it))?.since);
         // Its last segment decides, since a writer that is on time has yet to upload that one.
         let since = segments.iter().filter_map(|it| state.remove(&Span::of(it))?.since).max();
-        let parts = state
-            .pieces
-            .keys()
-            .filter(|it| segments.iter().any(|whole| begins(it, &Span::of(whole))));
+        // A file that keeps growing must still get its turn.
+        let since = former_since.or(since);
+        let parts =
+            state.pieces.keys().filter(|it| all.iter().any(|whole| begins(it, &Span::of(whole))));
         Vec::from_iter(parts.copied()).iter().for_each(|it| self.discard(&mut state, it));
         state.needless_files.retain(|it| *it != self.file(&span));
         state.insert(span, Piece { since, place: Place::Spool { bytes } });
+        state.small_file = small_file;
         Ok(())
     }
 
@@ -358,12 +406,22 @@ impl Backlog {
     }
 }
 
-fn name_of(file: &str) -> Option<Name> {
-    Some(Name::parse(&file.strip_prefix(PREFIX)?.replace('+', "/"))?.1)
+pub(crate) fn name_of(file: &str) -> Option<Name> {
+    parse_file(file).filter(|it| it.0.is_empty()).map(|it| it.1)
+}
+
+/// The name of a spooled object, behind any label that its file has.
+pub(crate) fn parse_file(file: &str) -> Option<(String, Name)> {
+    let path = file.strip_prefix(PREFIX)?.replace('+', "/");
+    Name::parse(&path).map(|(label, name)| (label.into(), name))
 }
 
 fn file_of(name: &Name) -> String {
-    format!("{PREFIX}{name}").replace('/', "+")
+    labelled_file("", name)
+}
+
+pub(crate) fn labelled_file(label: &str, name: &Name) -> String {
+    format!("{PREFIX}{}", name.within(label)).replace('/', "+")
 }
 
 impl State {
@@ -377,6 +435,13 @@ impl State {
         }
     }
 
+    fn drop_bequest(&mut self, bequest: &Bequest) {
+        if let Some(bytes) = self.legacy.remove(bequest) {
+            self.spooled_bytes -= bytes;
+            self.needless_files.push(bequest.file());
+        }
+    }
+
     fn insert(&mut self, span: Span, piece: Piece) {
         self.remove(&span);
         match &piece.place {
@@ -387,6 +452,7 @@ impl State {
     }
 
     fn remove(&mut self, span: &Span) -> Option<Piece> {
+        self.small_file.take_if(|it| Span::of(it) == *span);
         self.pieces.remove(span).inspect(|piece| match &piece.place {
             Place::Memory(segment) => self.memory_bytes -= weight(segment),
             Place::Spool { bytes } => self.spooled_bytes -= bytes,
@@ -424,6 +490,11 @@ fn begins(part: &Span, whole: &Span) -> bool {
 
 fn follows(span: &Span, next: &Segment) -> bool {
     next.after == span.to && next.context == span.context
+}
+
+fn joined(mut first: Segment, next: &Segment) -> Segment {
+    first.entries.extend_from_slice(&next.entries);
+    Segment { through: next.through, level: next.level, ..first }
 }
 
 fn weight(segment: &Segment) -> usize {

@@ -6,11 +6,12 @@ use order::Time;
 use replica::tape::{Still, last_multiple};
 
 use crate::backlog::{Backlog, Batch};
+use crate::legacy::Bequest;
 use crate::name::{Name, Object};
 use crate::progress::{Progress, Stretch};
 use crate::seal::Folder;
 use crate::snapshot::{self, Base, Manifest, all_slots};
-use crate::{Catalog, Error, Result, Settings, Store, log, prune};
+use crate::{Catalog, Error, Result, Settings, Store, destination, log, prune};
 
 /// A restore reads at most this many snapshots. The next increment builds on the full one again.
 const CHAIN_MAX: usize = 32;
@@ -25,6 +26,7 @@ pub struct Job {
 
 pub(crate) enum Work {
     Log(Batch),
+    Bequest(Bequest),
     Snapshot(Box<Still>),
     /// The objects of a snapshot in the spool, the manifest last.
     SpooledSnapshot(Vec<Name>),
@@ -57,7 +59,7 @@ pub struct Written {
 impl Job {
     pub fn kind(&self) -> Kind {
         match self.work {
-            Work::Log(_) => Kind::Log,
+            Work::Log(_) | Work::Bequest(_) => Kind::Log,
             Work::Snapshot(_) | Work::SpooledSnapshot(_) => Kind::Snapshot,
             Work::Spool => Kind::Spool,
         }
@@ -84,6 +86,9 @@ impl Job {
             Work::Log(batch) => {
                 upload(Box::new(|it| write_log(it, settings, &self.backlog, batch)))
             }
+            Work::Bequest(bequest) => {
+                upload(Box::new(|it| write_bequest(it, settings, &self.backlog, bequest)))
+            }
             Work::Snapshot(still) => {
                 upload(Box::new(|it| write_snapshot(it, settings, *still, attempt, goes_on)))
             }
@@ -109,6 +114,17 @@ fn write_log(
     let bytes = folder.put(span.log(settings.shard), object)?;
     let log = vec![Stretch { after: span.from, through: span.to }];
     Ok(Written { bytes, progress: Progress { log, ..Progress::default() }, ..Written::default() })
+}
+
+fn write_bequest(
+    folder: Folder,
+    settings: &Settings,
+    backlog: &Backlog,
+    bequest: Bequest,
+) -> Result<Written> {
+    let is_wanted = bequest.is_for(destination(&settings.backup));
+    let put = |object| if is_wanted { folder.put(bequest.name, object) } else { Ok(0) };
+    Ok(Written { bytes: backlog.hand_on(bequest, put)?, ..Written::default() })
 }
 
 /// Another try writes the same objects, so a failure leaves nothing to take back.

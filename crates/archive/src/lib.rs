@@ -4,6 +4,7 @@
 //! ```text
 //! archiver   which replica uploads what, and when
 //! backlog    the log that has yet to be uploaded, in memory and on disk
+//! legacy     the backlog of a restore that was undone
 //! progress   what the replicas tell each other of that
 //! identity   whether a folder is the one that all hosts share
 //! job        carries out one upload
@@ -23,6 +24,7 @@ mod backlog;
 mod catalog;
 mod identity;
 mod job;
+mod legacy;
 mod log;
 mod machines;
 mod name;
@@ -42,6 +44,7 @@ pub use backlog::{Backlog, discard_spool, spooled_log};
 pub use catalog::{Catalog, Listed, Span};
 pub use identity::{Identity, Signer};
 pub use job::{Job, Kind, Outcome, Written};
+pub use legacy::legacy_of;
 pub use machines::Machines;
 pub use point::{CALENDARS_AGREE_WITHIN_MS, Point};
 pub use restores::PastRestore;
