@@ -749,8 +749,7 @@ fn a_take_gets_a_due_job_whose_booking_then_fails() {
 }
 
 #[test]
-#[should_panic(expected = "a push that was never applied has cancelled it")]
-fn known_bug_a_promised_push_that_fails_cancels_a_watch_of_its_list() {
+fn a_promised_push_that_fails_cancels_no_watch_of_its_list() {
     let mut scene = Scene::new(Enqueue::Pipeline);
     scene.await_job();
     let (watcher, commands) =

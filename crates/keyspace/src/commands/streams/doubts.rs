@@ -10,6 +10,7 @@ use crate::command::BLOCK_MILLIS_MAX;
 use crate::context::Context;
 use crate::keyspace::Keyspace;
 use crate::meter::Meter;
+use crate::tombstones::Tombstone;
 use crate::value::StreamId;
 
 /// No lease or delay is nearly as long, so the postponed jobs stand at the end of their line, in the order of their own dates.
@@ -100,5 +101,32 @@ impl Keyspace {
         let Some(found) = self.outline(key, Time::ZERO) else { return };
         let context = &mut Context { meter: Meter::at(level::Level::FOURTH), ..Context::default() };
         self.edit_jobs(key, tokens, change, found.stamp, context);
+    }
+}
+
+/// What an absent list has left of its last write.
+pub struct ListTrace<'a>(Place<'a>, Option<Tombstone>);
+
+/// An item that passes through a list while its push is in doubt must cancel no `WATCH` until that has committed.
+impl Keyspace {
+    pub fn trace_of<'a>(&self, list: &'a [u8]) -> ListTrace<'a> {
+        let place = place(list);
+        ListTrace(place, self.slot(place.slot).tombstones.get(place.position))
+    }
+
+    /// Call it in the same envelope as [`Keyspace::trace_of`].
+    pub fn restore_trace(&mut self, ListTrace(place, tombstone): ListTrace) {
+        self.change_slot(place.slot, |slot| slot.tombstones.restore(place.position, tombstone));
+    }
+
+    /// Records at `time` that an item has passed through the list with the stamp `written`.
+    pub fn leave_trace(&mut self, list: &[u8], written: Time, time: Time) {
+        let ListTrace(place, last) = self.trace_of(list);
+        if last.is_none_or(|it| it.stamp < written.nanos()) {
+            self.change_slot(place.slot, |slot| {
+                slot.tombstones.add(place.position, written.nanos());
+                slot.changed = slot.changed.max(time.nanos());
+            });
+        }
     }
 }

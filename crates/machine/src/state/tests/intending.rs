@@ -355,6 +355,47 @@ fn a_worker_is_promised_a_job_and_then_gets_it_or_nothing() {
     }
 }
 
+/// Two pushes are in doubt, and their verdicts come in the other order. The list is watched before, between and after them.
+#[test]
+fn a_watch_of_the_list_is_cancelled_by_just_the_later_pushes_that_commit() {
+    for commits in [[false, false], [true, false], [false, true], [true, true]] {
+        let rig = &mut Rig::new();
+        let done = lease(rig);
+        rig.run(&done);
+        rig.send(2, &vec![command("wb.take {q}ready {q}taken 9000 block 0"); 2]);
+        let mut watches = vec![rig.watch("{q}ready")];
+        for number in [1, 2] {
+            let push = part(number, QUEUE, command("rpush {q}ready new"));
+            assert_eq!(rig.run_op(push), Reply::Integer(1));
+            watches.push(rig.watch("{q}ready"));
+        }
+        let exec = |watch: usize| Op::Transaction {
+            watches: vec![watches[watch].clone()],
+            commands: vec![words("llen {q}ready")],
+        };
+        let hold = Hold {
+            keys: vec![Wanted { key: "{q}ready".into(), need: 0 }],
+            watches: exec(0).encode(Protocol::Resp2),
+            ..Hold::default()
+        };
+        let ran = Reply::Array(vec![Reply::Integer(0)]);
+        assert_eq!(rig.run_op(exec(2)), ran);
+        for op in [exec(0), exec(1), Op::Across(Step::Hold(hold).into())] {
+            assert_ne!(outcome(rig, op), Outcome::Replied);
+        }
+        for number in [2, 1] {
+            rig.restart();
+            settle(rig, id_of(number, QUEUE), commits[number as usize - 1]);
+        }
+        rig.restart();
+        for watch in 0..3 {
+            let is_cancelled = commits[watch..].contains(&true);
+            let expected = if is_cancelled { Reply::NilArray } else { ran.clone() };
+            assert_eq!(rig.run_op(exec(watch)), expected, "watch {watch} under {commits:?}");
+        }
+    }
+}
+
 /// A take's keys are its lists and then its streams, so the third list has the first stream for a neighbour.
 #[test]
 fn a_take_of_several_pairs_is_promised_no_job() {

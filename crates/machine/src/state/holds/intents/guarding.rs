@@ -3,7 +3,7 @@
 //! The commands for leases go on, since they pass over those jobs or wait only for their own. But no take answers nil
 //! while one of them is due. Any other use of the stream waits in its line, which keeps new intents away meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use cluster::{Database, slot_of};
 use keyspace::{Command, Context, Excess, Group, UndoLog};
 use resp::Reply;
 use wire::holds::AttemptId;
-use wire::{Op, Time};
+use wire::{Op, Time, Watch};
 
 use super::super::holder::is_line_moving;
 use super::table::Intent;
@@ -66,6 +66,26 @@ impl State {
         }
         context.meter.stop(Excess::DueKey);
         Excess::DueKey.reply()
+    }
+
+    /// Whether a push in doubt, if it commits, has changed a list of database 0 since it was watched.
+    pub(in crate::state) fn doubts_watch(&self, watches: &[Watch]) -> bool {
+        let intents = &self.tables.holds.intents;
+        if watches.is_empty() || !intents.has_jobs() {
+            return false;
+        }
+        let mut began = BTreeMap::new();
+        for watch in watches.iter().filter(|it| it.stamp.is_none()) {
+            let first = began.entry(&watch.key).or_insert(Time::MAX);
+            *first = watch.began.min(*first);
+        }
+        let slots = BTreeSet::from_iter(began.keys().map(|key| slot_of(key)));
+        // A list is in the slot of its stream.
+        let streams = intents.streams().filter(|it| slots.contains(&slot_of(it)));
+        streams.flat_map(|it| intents.on_stream(it)).any(|intent| {
+            let watched = intent.handover.as_ref().and_then(|it| began.get(&it.list));
+            watched.is_some_and(|&began| began < intent.since)
+        })
     }
 
     /// The time of the oldest intent on this stream's jobs.

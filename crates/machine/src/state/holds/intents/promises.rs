@@ -90,6 +90,7 @@ impl State {
             }
             other => other,
         };
+        let trace = self.keyspace.trace_of(list);
         self.run_op(session, &part.request, request, parking, context, &mut pushed)?;
         if self.keyspace.outline(list, time).is_none() {
             return Err(NotRun::PutOff);
@@ -107,6 +108,7 @@ impl State {
             self.stirred = Default::default();
         }
         context.carried.history = history;
+        self.keyspace.restore_trace(trace);
         let leases = leases.ok_or(NotRun::PutOff)?;
 
         blocking::remove(self, &waiter);
@@ -148,6 +150,7 @@ impl State {
         };
         self.glimpses.end_withholding(intent.id, has_committed);
         if has_committed {
+            self.keyspace.leave_trace(list, intent.since, self.tables.stamp);
             if let Some(id) = self.tables.remember_id_of(intent) {
                 self.tables.lives.note_once_id(&id);
                 self.budget.charge(self.prices().once_record());
