@@ -12,7 +12,7 @@ const JOINED_BYTES_MAX: usize = BLOCK_BYTES / 2;
 
 impl List {
     /// Call this after any removal. Only the blocks at the ends can have much room, since the others
-    /// were shrunk when they got their neighbours.
+    /// were shrunk when they got their neighbours, and no cut leaves more.
     #[inline]
     pub(super) fn give_back_room(&mut self) {
         if self.groups.spilled() && self.groups.capacity() > 4 * self.groups.len() {

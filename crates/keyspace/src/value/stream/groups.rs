@@ -4,7 +4,7 @@
 
 use super::StreamId;
 use super::keys::{ById, ByName};
-use super::line::Line;
+use super::line::{Line, PlaceInLine};
 use super::{Title, long_part};
 use crate::commands::streams::leases::LEASES;
 use level::Prices;
@@ -133,11 +133,11 @@ impl ConsumerGroup {
 
     /// The pending entries that a read may claim, with the dates of their deliveries, earliest first.
     pub fn line(&self) -> impl Iterator<Item = (u64, StreamId)> {
-        self.line_from(0)
+        self.line_from(PlaceInLine::default())
     }
 
-    pub fn line_from(&self, rank: usize) -> impl Iterator<Item = (u64, StreamId)> {
-        self.line.iter_from(rank)
+    pub fn line_from(&self, start: PlaceInLine) -> impl Iterator<Item = (u64, StreamId)> {
+        self.line.iter_from(start)
     }
 
     /// The first date in line that is not below this one.
@@ -145,15 +145,10 @@ impl ConsumerGroup {
         self.line.first_date_from(date)
     }
 
-    /// In the group of leases, the rank in line of the first job from `id` on that has had fewer than `most` tries.
+    /// In the group of leases, the place in line of the first job from `id` on that has had fewer than `most` tries.
     /// It calls `pay` for each such number of tries that there is.
-    pub fn rank_of_next_with_tries(
-        &self,
-        id: StreamId,
-        most: u64,
-        pay: impl Fn(),
-    ) -> Option<usize> {
-        self.line.rank_of_next_below((id, self.pending(id)?), most, pay)
+    pub fn next_with_tries(&self, id: StreamId, most: u64, pay: impl Fn()) -> Option<PlaceInLine> {
+        self.line.next_below((id, self.pending(id)?), most, pay)
     }
 
     /// Makes the consumer if it is new, and lets `change` set its times.

@@ -9,8 +9,15 @@ use bytes::Bytes;
 #[derive(Clone)]
 pub struct ById<T>(Tree<Identified<T>>);
 
+/// It has the second half of its id. The first is its position.
 #[derive(Clone)]
-struct Identified<T>([u8; 16], T);
+struct Identified<T>([u8; 8], T);
+
+impl<T> Identified<T> {
+    fn id(&self, position: u64) -> StreamId {
+        StreamId::new(position, u64::from_be_bytes(self.0))
+    }
+}
 
 impl<T: Clone> Named for Identified<T> {
     const IS_BUNCHED: bool = true;
@@ -32,33 +39,33 @@ impl<T: Clone> ById<T> {
     }
 
     pub fn get(&self, id: StreamId) -> Option<&T> {
-        self.0.get(id.millis(), &id.to_bytes()).map(|it| &it.1)
+        self.0.get(id.millis(), &id.sequence().to_be_bytes()).map(|it| &it.1)
     }
 
     pub fn get_mut(&mut self, id: StreamId) -> Option<&mut T> {
-        self.0.get_mut(id.millis(), &id.to_bytes()).map(|it| &mut it.1)
+        self.0.get_mut(id.millis(), &id.sequence().to_be_bytes()).map(|it| &mut it.1)
     }
 
     pub fn insert(&mut self, id: StreamId, item: T) -> Option<T> {
-        let name = id.to_bytes();
+        let name = id.sequence().to_be_bytes();
         self.0.insert(id.millis(), &name, Identified(name, item)).map(|it| it.1)
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<T> {
-        self.0.remove(id.millis(), &id.to_bytes()).map(|it| it.1)
+        self.0.remove(id.millis(), &id.sequence().to_be_bytes()).map(|it| it.1)
     }
 
     /// How many have a lower id.
     pub fn rank(&self, id: StreamId) -> usize {
-        self.0.rank_of(id.millis(), &id.to_bytes())
+        self.0.rank_of(id.millis(), &id.sequence().to_be_bytes())
     }
 
     pub fn iter_from(&self, first: StreamId) -> impl Iterator<Item = (StreamId, &T)> {
-        self.0.iter_from(self.rank(first)).map(|(_, it)| (StreamId::from_bytes(it.0), &it.1))
+        self.0.iter_from(self.rank(first)).map(|(position, it)| (it.id(position), &it.1))
     }
 
     pub fn nth(&self, rank: usize) -> Option<StreamId> {
-        self.0.nth(rank).map(|(_, it)| StreamId::from_bytes(it.0))
+        self.0.nth(rank).map(|(position, it)| it.id(position))
     }
 
     /// Calls `visit` with each id at which the two differ, and its item in this one.
@@ -66,9 +73,9 @@ impl<T: Clone> ById<T> {
     where
         T: PartialEq,
     {
-        self.0.compare(&earlier.0, |_, new, old| {
+        self.0.compare(&earlier.0, |position, new, old| {
             if new.map(|it| &it.1) != old.map(|it| &it.1) {
-                let id = StreamId::from_bytes(new.or(old).expect("they differ").0);
+                let id = new.or(old).expect("they differ").id(position);
                 visit(id, new.map(|it| &it.1));
             }
         });
