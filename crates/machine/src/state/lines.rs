@@ -13,19 +13,10 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use keyspace::Need;
 use level::fixed::CROWD_NEEDS_MIN;
-use timestamp::Time;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::places::{Places, Turn};
 use super::waiters::{Wait, Waiter};
-
-/// Since when a waiter has waited, and its ticket.
-type Turn = (Time, u64);
-
-const FIRST_TURN: Turn = (Time::ZERO, 0);
-const LAST_TURN: Turn = (Time::MAX, u64::MAX);
-
-/// A key has a line for each [`Need`], so that no waiter stands in the way of one that needs something else.
-type Place = (Bytes, Need, Turn);
 
 /// It is equal for two waits just if they have the same needs and destinations, in any order.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,7 +77,7 @@ struct Crowd {
 
 #[derive(Clone, Default)]
 pub struct Lines {
-    places: OrdMap<Place, Standing>,
+    places: Places<Standing>,
     /// A crowd's number is the ticket of its founder.
     crowds: OrdMap<u64, Crowd>,
     numbers: OrdMap<Shape, u64>,
@@ -94,18 +85,6 @@ pub struct Lines {
 
 fn turn_of(waiter: &Waiter) -> Turn {
     (waiter.since, waiter.ticket)
-}
-
-fn places_of(waiter: &Waiter) -> impl Iterator<Item = Place> {
-    waiter.wait.needs.iter().cloned().map(|(key, need)| (key, need, turn_of(waiter)))
-}
-
-fn start_of(key: &Bytes, from: Bound<Need>) -> Place {
-    match from {
-        Bound::Unbounded => (key.clone(), Need::FIRST, FIRST_TURN),
-        Bound::Included(need) => (key.clone(), need, FIRST_TURN),
-        Bound::Excluded(need) => (key.clone(), need, LAST_TURN),
-    }
 }
 
 impl Lines {
@@ -120,7 +99,9 @@ impl Lines {
         let turn = turn_of(&waiter);
         let Some(shape) = &mut waiter.wait.shape else {
             let waiter = Arc::new(waiter);
-            self.places.extend(places_of(&waiter).map(|it| (it, Standing::Alone(waiter.clone()))));
+            for line in &waiter.wait.needs {
+                self.places.insert(line, turn, Standing::Alone(waiter.clone()));
+            }
             return (waiter, true);
         };
         let (number, is_founder) = match self.numbers.get_key_value(shape) {
@@ -150,7 +131,7 @@ impl Lines {
     /// Returns whether it has given up places, being alone or the last of its crowd.
     pub fn remove(&mut self, waiter: &Waiter) -> bool {
         let Some(shape) = &waiter.wait.shape else {
-            places_of(waiter).for_each(|place| _ = self.places.remove(&place));
+            waiter.wait.needs.iter().for_each(|line| self.places.remove(line, turn_of(waiter)));
             return true;
         };
         let number = self.numbers[shape];
@@ -160,8 +141,8 @@ impl Lines {
             return false;
         }
         self.numbers.remove(shape);
-        for ((key, need), turn) in self.crowds.remove(&number).expect("it was found").places {
-            self.places.remove(&(key, need, turn));
+        for (line, turn) in self.crowds.remove(&number).expect("it was found").places {
+            self.places.remove(&line, turn);
         }
         true
     }
@@ -175,16 +156,12 @@ impl Lines {
 
     /// The key's first waiter whose need lies beyond `from`, with that need.
     pub fn first_from(&self, key: &Bytes, from: Bound<Need>) -> Option<(&Need, &Arc<Waiter>)> {
-        let start = start_of(key, from);
-        let ((_, need, place), standing) =
-            self.places.get_next(&start).filter(|it| it.0.0 == key)?;
+        let (need, line) = self.places.line_from(key, from.as_ref())?;
+        let mut places = line.iter();
+        let (place, standing) = places.next()?;
         let mut first = self.first_of(standing);
-        if *place < turn_of(first) {
-            let end = (key.clone(), need.clone(), turn_of(first));
-            for ((.., place), standing) in self.places.range(start..end) {
-                if turn_of(first) < *place {
-                    break;
-                }
+        if matches!(standing, Standing::Crowd(_)) && place < turn_of(first) {
+            while let Some((_, standing)) = places.next().filter(|it| it.0 < turn_of(first)) {
                 first = std::cmp::min_by_key(first, self.first_of(standing), |it| turn_of(it));
             }
         }
@@ -195,26 +172,25 @@ impl Lines {
     #[inline]
     pub fn close_up(&mut self, key: &Bytes, from: &Bound<Need>) {
         while !self.crowds.is_empty()
-            && let Some(((found, need, place), standing)) =
-                self.places.get_next(&start_of(key, from.clone()))
-            && let (&Standing::Crowd(number), true) = (standing, found == key)
+            && let Some((need, line)) = self.places.line_from(key, from.as_ref())
+            && let Some((place, standing @ &Standing::Crowd(number))) = { line.iter().next() }
             && let turn = turn_of(self.first_of(standing))
-            && *place < turn
+            && place < turn
         {
-            let (line, crowd) = ((found.clone(), need.clone()), &mut self.crowds[&number]);
+            let (line, crowd) = ((key.clone(), need.clone()), &mut self.crowds[&number]);
             crowd.move_to(turn, &line, number, &mut self.places);
         }
     }
 
     pub fn has_any(&self, key: &Bytes) -> bool {
-        self.places.get_next(&start_of(key, Bound::Unbounded)).is_some_and(|it| it.0.0 == key)
+        self.places.has_any(key)
     }
 
     /// All who have this need of the key, first to last.
     pub fn whole(&self, key: Bytes, need: Need) -> Vec<&Waiter> {
-        let places = (key.clone(), need.clone(), FIRST_TURN)..=(key, need, LAST_TURN);
+        let line = self.places.line_from(&key, Bound::Included(&need)).filter(|it| *it.0 == need);
         let mut all = Vec::new();
-        for (_, standing) in self.places.range(places) {
+        for (_, standing) in line.into_iter().flat_map(|it| it.1.iter()) {
             match standing {
                 Standing::Alone(waiter) => all.push(&**waiter),
                 Standing::Crowd(it) => {
@@ -232,7 +208,7 @@ impl Lines {
         for waiter in all {
             let Some(shape) = &waiter.wait.shape else {
                 owners.push(waiter);
-                places.extend(places_of(waiter));
+                places.extend(waiter.wait.needs.iter().map(|it| (&it.0, &it.1, turn_of(waiter))));
                 continue;
             };
             let crowd = &self.crowds[&self.numbers[shape]];
@@ -243,13 +219,15 @@ impl Lines {
                 for line @ (key, need) in &waiter.wait.needs {
                     let place = crowd.places[line];
                     assert!(place <= turn_of(waiter).min(crowd.last_place));
-                    places.push((key.clone(), need.clone(), place));
+                    places.push((key, need, place));
                 }
             }
         }
         places.sort_unstable();
         places.dedup();
-        assert!(self.places.keys().eq(&places));
+        let mut taken = Vec::from_iter(self.places.all());
+        taken.sort_unstable();
+        assert!(taken == places);
         assert_eq!(self.crowds.values().map(|it| it.members.len()).sum::<usize>(), members);
         assert_eq!(self.crowds.len(), self.numbers.len());
         owners
@@ -262,13 +240,12 @@ impl Crowd {
         turn: Turn,
         line: &(Bytes, Need),
         number: u64,
-        places: &mut OrdMap<Place, Standing>,
+        places: &mut Places<Standing>,
     ) {
-        let place = |turn| (line.0.clone(), line.1.clone(), turn);
         if let Some(old) = self.places.insert(line.clone(), turn) {
-            places.remove(&place(old));
+            places.remove(line, old);
         }
-        places.insert(place(turn), Standing::Crowd(number));
+        places.insert(line, turn, Standing::Crowd(number));
         self.last_place = self.last_place.max(turn);
     }
 }
@@ -280,6 +257,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::seq::SliceRandom;
     use rand::{RngExt, SeedableRng};
+    use timestamp::Time;
 
     use super::*;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
-use imbl::OrdMap;
+use keyspace::{Named, Tree, position_of};
 use level::Level;
 use level::fixed::size;
 use prost::Message;
@@ -81,9 +81,22 @@ impl Held {
     }
 }
 
+#[derive(Clone)]
+struct Shared(Arc<Held>);
+
+impl Named for Shared {
+    fn name(&self) -> &[u8] {
+        &self.0.key
+    }
+
+    fn bound(&self) -> Bytes {
+        self.0.key.clone()
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct HeldKeys {
-    keys: OrdMap<Bytes, Arc<Held>>,
+    keys: Tree<Shared>,
     bytes: usize,
 }
 
@@ -103,11 +116,24 @@ impl HeldKeys {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Held> {
-        self.keys.get(key).map(Arc::as_ref)
+        let position = (!self.is_empty()).then(|| position_of(key))?;
+        self.keys.get(position, key).map(|it| &*it.0)
     }
 
+    fn get_mut(&mut self, key: &[u8]) -> Option<&mut Arc<Held>> {
+        self.keys.get_mut(position_of(key), key).map(|it| &mut it.0)
+    }
+
+    /// In the order of their hashes.
     pub fn iter(&self) -> impl Iterator<Item = &Held> {
-        self.keys.values().map(Arc::as_ref)
+        self.keys.iter().map(|(_, it)| &*it.0)
+    }
+
+    /// Copies of some, in the order of their keys.
+    pub fn save(&self, is_wanted: impl Fn(&&Held) -> bool) -> Vec<Held> {
+        let mut saved = Vec::from_iter(self.iter().filter(is_wanted).cloned());
+        saved.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        saved
     }
 
     /// The key must be free, or held for the attempt's anchor. Returns its version and its drift.
@@ -121,13 +147,14 @@ impl HeldKeys {
         let member = Member { id: attempt.id, since };
         let crossed = if attempt.is_plain { Time::ZERO } else { since };
         let named = (!attempt.is_borrowed && level.reaches(Level::THIRD)).then_some(since);
-        if let Some(held) = self.keys.get_mut(key) {
+        if let Some(held) = self.get_mut(key) {
             let held = Arc::make_mut(held);
             held.members.push(member);
             held.crossed = held.crossed.max(crossed);
             held.named = held.named.max(named);
+            let found = (held.version, held.drift);
             self.bytes += size::HOLD;
-            return (held.version, held.drift);
+            return found;
         }
         let (anchor, version) = (attempt.anchor, Version { time: since, index: 0 });
         self.insert(Held {
@@ -159,7 +186,7 @@ impl HeldKeys {
     /// Ends the attempt's hold, if it has one, and raises the key's version. Returns the version and the drift
     /// that the key had.
     pub fn leave(&mut self, key: &[u8], id: AttemptId, version: Version) -> Option<(Version, i64)> {
-        let held = self.keys.get_mut(key)?;
+        let held = self.get_mut(key)?;
         let (position, before) =
             (held.members.iter().position(|it| it.id == id)?, (held.version, held.drift));
         if held.members.len() == 1 {
@@ -174,13 +201,13 @@ impl HeldKeys {
     }
 
     pub fn note_end(&mut self, key: &[u8], end: End) {
-        if let Some(held) = self.keys.get_mut(key).filter(|it| it.untold() < end) {
+        if let Some(held) = self.get_mut(key).filter(|it| it.untold() < end) {
             Arc::make_mut(held).set_untold(end);
         }
     }
 
     pub fn forget_end(&mut self, key: &[u8]) {
-        if let Some(held) = self.keys.get_mut(key) {
+        if let Some(held) = self.get_mut(key) {
             Arc::make_mut(held).set_untold(End::Nothing);
         }
     }
@@ -193,8 +220,8 @@ impl HeldKeys {
     }
 
     pub fn keep_only(&mut self, slots: &SlotSet) {
-        let all = self.keys.clone();
-        all.keys().filter(|key| !slots.contains(slot_of(key))).for_each(|key| self.remove(key));
+        let all = self.clone();
+        all.iter().filter(|it| !slots.contains(it.slot())).for_each(|it| self.remove(&it.key));
     }
 
     /// The attempts whose holds in these slots are old enough, each with its keys.
@@ -220,10 +247,12 @@ impl HeldKeys {
 
     fn insert(&mut self, held: Held) {
         self.bytes += held.bytes();
-        self.bytes -= self.keys.insert(held.key.clone(), Arc::new(held)).map_or(0, |it| it.bytes());
+        let key = held.key.clone();
+        let replaced = self.keys.insert(position_of(&key), &key, Shared(Arc::new(held)));
+        self.bytes -= replaced.map_or(0, |it| it.0.bytes());
     }
 
     fn remove(&mut self, key: &[u8]) {
-        self.bytes -= self.keys.remove(key).map_or(0, |it| it.bytes());
+        self.bytes -= self.keys.remove(position_of(key), key).map_or(0, |it| it.0.bytes());
     }
 }

@@ -7,12 +7,14 @@
 //!
 //! ```text
 //! table      the pledges and the intents
+//! by_attempt finds a request in that
 //! parts      turns a part into an intent, or runs it
 //! promises   a push that goes straight to a waiting worker
 //! settling   ends intents, and answers questions about pledges
 //! guarding   keeps other commands off the streams that have jobs in doubt
 //! ```
 
+mod by_attempt;
 mod guarding;
 mod parts;
 mod promises;

@@ -3,7 +3,9 @@
 //! The list is empty afterwards whatever the verdict, so only the worker's new lease is in doubt. Its gateway gets the
 //! reply as a [`Promise`], which it keeps back until it knows the verdict.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cluster::{Database, SlotSet, slot_of};
@@ -35,7 +37,8 @@ impl State {
     }
 
     /// The first in line at this list, if a push would give it exactly that item, in a stream that allows an intent.
-    fn taker_at(&self, list: &Bytes) -> Option<Waiter> {
+    /// It comes with its op.
+    fn taker_at(&self, list: &Bytes) -> Option<(Arc<Waiter>, Decoded)> {
         let (time, slot) = (self.tables.stamp, slot_of(list));
         let departure = self.tables.moves.departure().filter(|it| !it.has_ended());
         let is_quiet = self.budget.may_wake()
@@ -46,10 +49,11 @@ impl State {
             && !self.keyspace.awaits_sweep(list, time)
             && self.is_uncontended(list);
         let waiter = self.tables.waiters.first_for(list, Kind::List).filter(|_| is_quiet)?;
-        let Ok((Op::Command(args), _)) = Op::decode(waiter.op.clone()) else { return None };
+        let decoded = Op::decode(waiter.op.clone());
+        let Ok((Op::Command(args), _)) = &decoded else { return None };
         let take = keyspace::lookup_at(self.level(), &args[0]).filter(|it| it.keeps_leases())?;
         // A take of several pairs has more keys. A third is its list of dead jobs.
-        let ([_, stream] | [_, stream, _]) = take.keys(&args)[..] else { return None };
+        let ([_, stream] | [_, stream, _]) = take.keys(args)[..] else { return None };
         let is_met = |(key, need): &(Bytes, Need)| {
             self.keyspace.readiness(key, need, time) == Readiness::Now
         };
@@ -59,7 +63,7 @@ impl State {
             && !waiter.has_timed_out
             && !waiter.wait.needs.iter().any(is_met)
             && self.may_doubt_jobs_of(stream);
-        is_fit.then(|| waiter.clone())
+        is_fit.then(|| (waiter.clone(), decoded))
     }
 
     /// As [`State::run_op`], for a decision whose request is this push.
@@ -78,7 +82,8 @@ impl State {
             && Op::database_of(&part.request) == Database::ZERO
             && Op::screen_of(&part.request).is_none()
             && slot_of(list) == part.home();
-        let waiter = is_possible.then(|| self.taker_at(list)).flatten().ok_or(NotRun::PutOff)?;
+        let taker = is_possible.then(|| self.taker_at(list)).flatten();
+        let (waiter, take) = taker.ok_or(NotRun::PutOff)?;
         let (mut pushed, mut once) = (OutcomesBuilder::new(out.next_op()), None);
         let bare;
         let request = match request {
@@ -99,7 +104,7 @@ impl State {
         // The history and the stream's followers learn of the job only if it commits.
         let history = std::mem::take(&mut context.carried.history);
         let glimpses = self.glimpses.count();
-        let (mut took, take) = (OutcomesBuilder::new(waiter.id), Op::decode(waiter.op.clone()));
+        let mut took = OutcomesBuilder::new(waiter.id);
         _ = self.run_op(waiter.session, &waiter.op, &take, &Parking::WOKEN, context, &mut took);
         let leases = took.take_leases().pop();
         if leases.is_none() {
@@ -171,7 +176,7 @@ impl State {
         let intents = &self.tables.holds.intents;
         let leaving =
             intents.iter().filter(|it| it.handover.is_some() && slots.contains(it.anchor as u16));
-        for id in Vec::from_iter(leaving.map(|it| it.id)) {
+        for id in BTreeSet::from_iter(leaving.map(|it| it.id)) {
             let mut intent = self.tables.holds.intents.remove(id).expect("it was just found");
             let Handover { session, take, .. } = intent.handover.as_mut().expect("it has one");
             take.take().inspect(|&take| self.tell(*session, take, Outcome::Superseded, &[]));

@@ -1,12 +1,11 @@
 //! The pledges that a shard has given, and what their parts will do if their requests commit.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{SlotSet, slot_of};
 use imbl::{OrdMap, OrdSet};
-use keyspace::{JobEdit, Keyspace};
+use keyspace::{JobEdit, Keyspace, Named, Tree};
 use level::fixed::size;
 use prost::Message;
 use resp::Reply;
@@ -15,6 +14,7 @@ use wire::OpId;
 use wire::holds::{AttemptId, Fate, Value, Verdict, Version};
 use wire::intents::{Case, PartId, Pledge};
 
+use super::by_attempt::ByAttempt;
 use crate::state::once::{Identity, OnceId, OnceRecord};
 
 /// Leased jobs of one stream. While they are in doubt they are [postponed](JobEdit::Postpone), so that takes pass over them.
@@ -181,6 +181,21 @@ fn runs_of(tokens: &[u64]) -> impl Iterator<Item = (u64, u64)> {
     tokens.chunk_by(|a, b| a + 1 == *b).map(|it| (it[0], it[it.len() - 1]))
 }
 
+/// A run of tokens in doubt. Its position is the first.
+#[derive(Clone)]
+struct Run {
+    last: u64,
+    id: AttemptId,
+}
+
+impl Named for Run {
+    const IS_BUNCHED: bool = true;
+
+    fn name(&self) -> &[u8] {
+        b""
+    }
+}
+
 fn bytes_of(case: &Case) -> usize {
     size::HELD_KEY + size::PACT_SLOT * case.pact.slots.len() + size::PLEDGE * case.pledges.len()
 }
@@ -188,10 +203,10 @@ fn bytes_of(case: &Case) -> usize {
 /// A request's entries are split only when some of their slots move or are settled without the others.
 #[derive(Clone, Default)]
 pub struct Intents {
-    cases: OrdMap<AttemptId, Arc<Case>>,
-    intents: OrdMap<AttemptId, Arc<Intent>>,
-    /// For each stream, the runs of tokens in doubt: by the last of each, its first and its request.
-    jobs: OrdMap<Bytes, OrdMap<u64, (u64, AttemptId)>>,
+    cases: ByAttempt<Case>,
+    intents: ByAttempt<Intent>,
+    /// For each stream, the runs of tokens in doubt.
+    jobs: OrdMap<Bytes, Tree<Run>>,
     /// The `WB.ONCE` ids of the handovers.
     ids: OrdSet<Bytes>,
     /// See [`wire::intents::Pledged::forgotten`].
@@ -225,11 +240,16 @@ impl Intents {
     }
 
     pub fn case(&self, id: AttemptId) -> Option<&Case> {
-        self.cases.get(&id).map(Arc::as_ref)
+        self.cases.get(id)
     }
 
     pub fn cases(&self) -> impl Iterator<Item = &Case> {
-        self.cases.values().map(Arc::as_ref)
+        self.cases.values()
+    }
+
+    /// The requests whose first slot has a pledge from before this time.
+    pub fn cases_before(&self, time: Time) -> impl Iterator<Item = &Case> {
+        self.cases.before(time)
     }
 
     /// The pledge of each of these slots.
@@ -239,17 +259,21 @@ impl Intents {
     }
 
     pub fn get(&self, id: AttemptId) -> Option<&Intent> {
-        self.intents.get(&id).map(Arc::as_ref)
+        self.intents.get(id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Intent> {
-        self.intents.values().map(Arc::as_ref)
+        self.intents.values()
+    }
+
+    pub fn before(&self, time: Time) -> impl Iterator<Item = &Intent> {
+        self.intents.before(time)
     }
 
     /// The intents on a stream's jobs, some more than once.
     pub fn on_stream(&self, stream: &[u8]) -> impl Iterator<Item = &Intent> + use<'_> {
-        let ids = self.jobs.get(stream).into_iter().flat_map(OrdMap::values);
-        ids.map(|(_, id)| &*self.intents[id])
+        let runs = self.jobs.get(stream).into_iter().flat_map(Tree::iter);
+        runs.map(|(_, run)| self.get(run.id).expect("a run has its intent"))
     }
 
     /// Those that have jobs in doubt.
@@ -265,7 +289,7 @@ impl Intents {
     pub fn has_any_job(&self, stream: &[u8], tokens: &[u64]) -> bool {
         let Some(index) = self.jobs.get(stream) else { return false };
         runs_of(tokens)
-            .any(|(first, last)| index.get_next(&first).is_some_and(|(_, it)| it.0 <= last))
+            .any(|(first, last)| index.floor(last, b"").is_some_and(|it| it.last >= first))
     }
 
     #[inline]
@@ -282,14 +306,14 @@ impl Intents {
         }
         if !case.pledges.is_empty() {
             self.bytes += bytes_of(&case);
-            self.cases.insert(case.pact.id, case.into());
+            self.cases.insert(case.pact.id, case.pledges[0].time, case);
         }
     }
 
     fn remove_case(&mut self, id: AttemptId) -> Option<Case> {
-        let case = self.cases.remove(&id)?;
+        let case = self.cases.remove(id)?;
         self.bytes -= bytes_of(&case);
-        Some(Arc::unwrap_or_clone(case))
+        Some(case)
     }
 
     /// Adds it to any that its request has in other slots.
@@ -306,30 +330,32 @@ impl Intents {
         }
         for Jobs { stream, tokens } in &intent.jobs {
             let index = self.jobs.entry(stream.clone()).or_default();
-            index.extend(runs_of(tokens).map(|(first, last)| (last, (first, intent.id))));
+            for (first, last) in runs_of(tokens) {
+                index.insert(first, b"", Run { last, id: intent.id });
+            }
         }
         self.ids.extend(intent.once().map(|it| it.id.clone()));
         self.bytes += intent.bytes();
-        self.intents.insert(intent.id, intent.into());
+        self.intents.insert(intent.id, intent.since, intent);
     }
 
     pub fn remove(&mut self, id: AttemptId) -> Option<Intent> {
-        let intent = self.intents.remove(&id)?;
+        let intent = self.intents.remove(id)?;
         for Jobs { stream, tokens } in &intent.jobs {
             let Some(index) = self.jobs.get_mut(stream) else { continue };
-            runs_of(tokens).for_each(|(_, last)| _ = index.remove(&last));
+            runs_of(tokens).for_each(|(first, _)| _ = index.remove(first, b""));
             if index.is_empty() {
                 self.jobs.remove(stream);
             }
         }
         intent.once().and_then(|it| self.ids.remove(&it.id));
         self.bytes -= intent.bytes();
-        Some(Arc::unwrap_or_clone(intent))
+        Some(intent)
     }
 
     /// Adds `millis` to the life that the request has given this key, if that has this expiry. Returns whether it has.
     pub fn put_off(&mut self, id: AttemptId, (key, expiry): (&[u8], u64), millis: u64) -> bool {
-        let Some(intent) = self.intents.get_mut(&id).map(Arc::make_mut) else { return false };
+        let Some(intent) = self.intents.get_mut(id) else { return false };
         let position = intent.writes.binary_search_by_key(&key, |it| &it.key).ok();
         let value = position.and_then(|it| intent.writes[it].value.as_mut());
         let has_it = |it: &&mut Value| {
@@ -342,13 +368,15 @@ impl Intents {
     pub fn take(&mut self, id: AttemptId, has: impl Fn(u16) -> bool) -> Option<Intent> {
         let mut rest = self.remove(id)?;
         let taken = rest.split_off(has);
-        self.add(rest);
+        if !rest.is_empty() {
+            self.add(rest);
+        }
         Some(taken).filter(|it| !it.is_empty())
     }
 
     /// A part may be logged after its request was given up. Its pledges then stay for as long as its intent.
     pub fn discard(&mut self, id: AttemptId, has: impl Fn(u16) -> bool, settled: Time) {
-        if !self.intents.contains_key(&id) && self.drop_pledges(id, has) {
+        if self.get(id).is_none() && self.drop_pledges(id, has) {
             self.forgotten = self.forgotten.max(settled);
         }
     }
@@ -357,16 +385,20 @@ impl Intents {
     fn drop_pledges(&mut self, id: AttemptId, has: impl Fn(u16) -> bool) -> bool {
         let Some(mut case) = self.remove_case(id) else { return false };
         let count = case.pledges.extract_if(.., |it| has(it.slot())).count();
-        self.pledge(case);
+        if !case.pledges.is_empty() {
+            self.pledge(case);
+        }
         count > 0
     }
 
     pub fn save(&self) -> Option<SavedIntents> {
-        let saved = SavedIntents {
+        let mut saved = SavedIntents {
             cases: self.cases().cloned().collect(),
             intents: self.iter().cloned().collect(),
             forgotten: self.forgotten,
         };
+        saved.cases.sort_unstable_by_key(|it| it.pact.id);
+        saved.intents.sort_unstable_by_key(|it| it.id);
         (saved != SavedIntents::default()).then_some(saved)
     }
 
@@ -401,14 +433,15 @@ impl Intents {
     pub fn check_invariants(&self) {
         let sizes = self.cases().map(bytes_of).chain(self.iter().map(Intent::bytes));
         assert_eq!(self.bytes, sizes.sum());
-        let runs = self.jobs.values().flatten();
-        let indexed: usize = runs.map(|(last, (first, _))| (last - first + 1) as usize).sum();
+        let runs = self.jobs.values().flat_map(Tree::iter);
+        let indexed: usize = runs.map(|(first, run)| (run.last - first + 1) as usize).sum();
         assert_eq!(indexed, self.iter().map(Intent::job_count).sum());
         for intent in self.iter() {
             let keys = intent.writes.iter().map(|it| &it.key);
             assert!(keys.clone().is_sorted_by(|a, b| a < b));
             let mut keys = keys.chain(intent.jobs.iter().map(|it| &it.stream));
-            assert!(keys.all(|key| self.cases[&intent.id].pledged(slot_of(key)).is_some()));
+            let case = self.case(intent.id).expect("an intent has its pledges");
+            assert!(keys.all(|key| case.pledged(slot_of(key)).is_some()));
         }
     }
 }
