@@ -29,6 +29,10 @@ const LIFE: Duration = Level::OF_THIS_BUILD.lifetimes().hold();
 /// Pledges are dropped in bunches of this span.
 const DISCARD_EVERY: Duration = Duration::from_millis(200);
 
+/// A commit that ends only leases waits so long for the worker's next request, and so do discards. In a large fleet a
+/// gateway seldom has two jobs at once, so each would otherwise cost the queue's replica a batch and two packets.
+const LINGER: Duration = Duration::from_millis(30);
+
 /// An op takes no more requests once it names this many slots.
 const SLOTS_MAX: usize = 512;
 
@@ -155,6 +159,14 @@ fn fingerprints_of(ending: &Ending, part: &PartId) -> Vec<u32> {
     let is_unnamed = |&slot: &u16| ending.keys.is_empty() || slot == ending.pact.anchor();
     let keys = ending.keys.iter().filter(|it| part.has(slot_of(it))).map(|it| fingerprint(it));
     part.slots().filter(is_unnamed).map(fingerprint_of_slot).chain(keys).collect()
+}
+
+/// Whether the verdict releases no key in these slots, and sends no take back to its line.
+fn ends_only_leases(ending: &Ending, part: &PartId) -> bool {
+    let anchor = ending.pact.anchor();
+    ending.committed.is_some()
+        && part.slots().eq([anchor])
+        && ending.keys.iter().filter(|it| slot_of(it) == anchor).count() <= 1
 }
 
 impl Arbiter {
@@ -381,7 +393,7 @@ impl Arbiter {
             let part = PartId::new(case.pact.id, [slot]);
             let rulings = vec![Ruling { part, committed: Some(time), as_of: time }];
             let (step, keys) = (Step::Settle(Settle { rulings }), [fingerprint_of_slot(slot)]);
-            self.write(now, shard, (Task::Other, step), (&keys, time), shards);
+            self.write((now, true), shard, (Task::Other, step), (&keys, time), shards);
         }
     }
 
@@ -395,7 +407,7 @@ impl Arbiter {
     }
 
     fn send_rulings(&mut self, now: Duration, shards: &mut Shards) {
-        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        let (mut by_shard, mut awaited) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for id in std::mem::take(&mut self.unsent) {
             let Some(settling) = self.settlings.get_mut(&id) else { continue };
             if now >= settling.deadline {
@@ -411,6 +423,9 @@ impl Arbiter {
             });
             for (shard, part) in parts_of(id, open.into_iter()) {
                 let keys = fingerprints_of(&settling.ending, &part);
+                if settling.is_overdue || !ends_only_leases(&settling.ending, &part) {
+                    awaited.insert(shard);
+                }
                 by_shard.entry(shard).or_default().push((Ruling { part, committed, as_of }, keys));
                 settling.unanswered += 1;
             }
@@ -424,7 +439,7 @@ impl Arbiter {
                 let floor = rulings.iter().map(|it| it.as_of).max().unwrap_or_default();
                 let step = Step::Settle(Settle { rulings });
                 self.write(
-                    now,
+                    (now, awaited.contains(&shard)),
                     shard,
                     (Task::Settle(parts), step),
                     (&keys.concat(), floor),
@@ -473,14 +488,14 @@ impl Arbiter {
             while !all.is_empty() {
                 let parts = fill_op(&mut all, |it| it);
                 let step = Step::Discard(Discard { parts, first_settled, last_settled });
-                self.write(now, shard, (Task::Other, step), (&[], last_settled), shards);
+                self.write((now, false), shard, (Task::Other, step), (&[], last_settled), shards);
             }
         }
     }
 
     fn write(
         &mut self,
-        now: Duration,
+        (now, is_awaited): (Duration, bool),
         shard: ShardId,
         (task, step): (Task, Step),
         (keys, floor): (&[u32], Time),
@@ -488,7 +503,11 @@ impl Arbiter {
     ) {
         let (number, op) = (self.next_number(), step.into_op());
         let write = Write { keys, floor, ..Write::keyless(Ticket::Arbiter(number), &op) };
-        let (handle, deadline) = (Handle::Op(shards.write(now, shard, write)), now + ERRAND_LIFE);
+        let id = match is_awaited {
+            true => shards.write(now, shard, write),
+            false => shards.write_unhurried((now, now + LINGER), shard, write),
+        };
+        let (handle, deadline) = (Handle::Op(id), now + ERRAND_LIFE);
         self.sent.insert(number, Sent { task, op, shard, handle, deadline });
     }
 
