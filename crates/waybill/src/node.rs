@@ -3,13 +3,20 @@
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use node::{Inheritance, Sequel};
 use tracing::Level;
+use tracing_appender::non_blocking::WorkerGuard;
 
 /// Tells a supervisor that starting the node again would do harm.
 const RETIRED: u8 = 3;
+
+/// How long a node that ends waits for its last lines to be written.
+const LAST_LINES_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,6 +83,7 @@ impl LogArgs {
             .buffered_lines_limit(4096)
             .thread_name("log")
             .finish(io::stderr());
+        let flush_on_drop = LastLines(Some(flush_on_drop));
         let log = tracing_subscriber::fmt().with_writer(writer).with_target(false);
         let log = log.with_max_level(self.log_level).with_ansi(io::stderr().is_terminal());
         match self.log_format {
@@ -93,5 +101,17 @@ impl LogArgs {
         };
         tracing::error!("{error:#}");
         if error.is::<node::Retired>() { RETIRED.into() } else { ExitCode::FAILURE }
+    }
+}
+
+/// Writes out the log when it is dropped. If that is stuck, the guard complains on standard output, which may be the same pipe.
+struct LastLines(Option<WorkerGuard>);
+
+impl Drop for LastLines {
+    fn drop(&mut self) {
+        let (done, waiting) = mpsc::channel::<()>();
+        let in_order = (self.0.take(), done);
+        _ = thread::Builder::new().name("last-lines".into()).spawn(move || drop(in_order));
+        _ = waiting.recv_timeout(LAST_LINES_WITHIN);
     }
 }

@@ -9,6 +9,7 @@ use crate::common::{WAYBILL, call, eventually};
 use lab::Client;
 use lab::local::free_ports;
 use resp::Reply;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 /// Dropping it kills the process.
@@ -39,6 +40,26 @@ fn refusal(folder: &TempDir, words: &str) -> String {
     let output = waybill(folder, words).output().unwrap();
     assert!(!output.status.success());
     String::from_utf8(output.stderr).unwrap()
+}
+
+/// Each reload logs a line. They fill the pipe, and then the node's own queue of lines.
+#[test]
+fn a_node_stops_though_nobody_reads_its_log() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1).unwrap());
+    let (_unread, log) = std::io::pipe().unwrap();
+    let mut command = waybill(&folder, &format!("serve --dir . --port {port}"));
+    let mut server = Server(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    let mut client =
+        eventually("a connection", || Client::connect(([127, 0, 0, 1], port).into()).ok());
+    let pid = Pid::from_child(&server.0);
+    for _ in 0..8000 {
+        kill_process(pid, Signal::HUP).unwrap();
+        call(&mut client, "PING");
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    drop(client);
+    kill_process(pid, Signal::TERM).unwrap();
+    assert_eq!(eventually("its end", || server.0.try_wait().unwrap()).code(), Some(0));
 }
 
 /// A container's first process gets only the signals that it handles, so to die of one is not enough.
