@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use cluster::{Config, NodeId, REPLICAS_MAX};
+use cluster::{Config, NodeId, REPLICAS_MAX, Spare};
 
 pub struct NewShards {
     /// Each region's name and members. A member is a node's name, or the host of a new node.
@@ -53,10 +53,11 @@ impl NewShards {
         self.count.unwrap_or(self.members_max())
     }
 
-    /// Each region's members take the shards in turn, so that a region has one replica of each.
+    /// Each region's members take the shards in turn, so that a region has one replica of each. Only the running
+    /// cluster knows the spares that have `joined`.
     pub(super) fn place(
         &self,
-        old: &Config,
+        (old, joined): (&Config, &[Spare]),
         gateways: &[(String, Vec<String>)],
         spares: &[(String, Vec<String>)],
     ) -> Result<Placed> {
@@ -66,12 +67,13 @@ impl NewShards {
             self.log_only.is_none() || count == REPLICAS_MAX - 1,
             "a log-only replica is the fifth beside four full ones; name four regions"
         );
-        self.place_these(old, &Vec::from_iter(first..first + self.count()), gateways, spares)
+        let shards = Vec::from_iter(first..first + self.count());
+        self.place_these((old, joined), &shards, gateways, spares)
     }
 
     pub(super) fn place_these(
         &self,
-        old: &Config,
+        (old, joined): (&Config, &[Spare]),
         shards: &[usize],
         gateways: &[(String, Vec<String>)],
         spares: &[(String, Vec<String>)],
@@ -85,7 +87,7 @@ impl NewShards {
             region: &node.region,
             address: (!node.is_removed()).then(|| (node.client.host(), node.client.port().into())),
         }));
-        taken.extend(old.spares.iter().map(|spare| Taken {
+        taken.extend(old.spares.iter().chain(joined).map(|spare| Taken {
             name: spare.name.clone(),
             region: &spare.region,
             address: Some((spare.client.host(), spare.client.port().into())),

@@ -30,7 +30,7 @@ pub fn add_shards(
     running: &Config,
     shards: &NewShards,
 ) -> Result<Config> {
-    add(path, old, running, shards.place(old, &[], &[])?, shards)
+    add(path, old, running, shards.place((old, &running.spares), &[], &[])?, shards)
 }
 
 /// Gives each shard that has four replicas a fifth, on the members of [`NewShards::log_only`]. Returns the new file.
@@ -46,7 +46,7 @@ pub fn add_log_only(
         !lacking.is_empty(),
         "no shard has exactly four replicas, so none can gain a log-only fifth"
     );
-    add(path, old, running, fifth.place_these(old, &lacking, &[], &[])?, fifth)
+    add(path, old, running, fifth.place_these((old, &running.spares), &lacking, &[], &[])?, fifth)
 }
 
 fn add(

@@ -82,6 +82,22 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
     assert_eq!(fs::read(cluster.config_path()).unwrap(), file);
 }
 
+#[test]
+fn a_new_node_gets_neither_the_name_nor_the_ports_of_a_spare_that_has_joined() {
+    let cluster = TestCluster::start_with(1, |it| it.tls = true);
+    let (operator, port) = (Operator::named(&cluster, "own"), lab::local::free_ports(2).unwrap());
+    let invite = format!("invite --host 127.0.0.9 --port {port} --region eu --name eu-1");
+    let _joined = Joined::start(&cluster, Some(&succeeds(&cluster, &invite)));
+    for node in cluster.nodes().unwrap() {
+        let has_heard = || get(&cluster, &node.name, "/news").1.contains("eu-1").then_some(());
+        eventually("every node to hear of the spare", has_heard);
+    }
+    let add = format!("add-shards --region eu=127.0.0.9 --port {port}");
+    operator.runs(&add, 0, "form and start eu-2");
+    assert!(operator.text().contains(&format!("127.0.0.9:{}", port + 4)));
+    operator.is_refused("has joined as eu-1", |it| it.replace("\"eu-2\"", "\"eu-1\""));
+}
+
 /// A resize edits the nodes' own file, and such a spare has another.
 #[test]
 fn a_local_resize_reaches_a_spare_that_has_joined() {
