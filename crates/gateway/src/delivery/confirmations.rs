@@ -34,10 +34,10 @@ impl Confirmations {
         self.unwitnessed.push_back((shards.witnesses().next_question(), popped));
     }
 
-    /// Whether [`Confirmations::advance`] has a reply to judge or a question to ask.
+    /// Whether [`Confirmations::advance`] has a reply to judge or a question to ask. One that is wanted may have to wait for its time.
     pub fn has_work(&self, shards: &Shards) -> bool {
-        let next = shards.witnesses().next_question();
-        self.unwitnessed.front().is_some_and(|it| it.0 == next || shards.witnesses().is_off())
+        let witnesses = shards.witnesses();
+        self.unwitnessed.front().is_some_and(|it| !witnesses.is_wanted(it.0) || witnesses.is_off())
     }
 
     /// Settles the replies that a witness has answered for. A stopping node cannot wait for ever.
