@@ -76,3 +76,35 @@ impl Confirmations {
 fn is_late(popped: Popped, told: Time, shards: &Shards) -> bool {
     popped.is_late(shards.ages().lost(popped.shard, (popped.sent, popped.reached), told))
 }
+
+#[cfg(test)]
+mod tests {
+    use cluster::{Lane, NodeId, ShardId};
+
+    use super::*;
+    use crate::{Candidate, Config, Distance, ReplicaId};
+
+    #[test]
+    fn a_reply_whose_question_has_yet_to_leave_keeps_no_thread_awake() {
+        let mut config = Config::new(NodeId(0), "a".into(), vec![vec![Lane(0)]; 3]);
+        config.witnessing.candidates.extend((1..3).map(|it| Candidate {
+            replica: ReplicaId { shard: ShardId(it), lane: Lane(0) },
+            node: Some(NodeId(it)),
+            distance: Distance::Near,
+            stated_rtt: Duration::ZERO,
+        }));
+        let (shards, mut confirmations) = (&mut Shards::new(&config, 1), Confirmations::default());
+        let (now, receipt) = (Duration::ZERO, Default::default());
+        let popped = Popped {
+            shard: ShardId(0),
+            receipt,
+            sent: now,
+            late_after: Duration::MAX,
+            reached: now,
+        };
+        confirmations.note(popped, shards);
+        assert!(confirmations.has_work(shards));
+        confirmations.advance(now, false, shards);
+        assert!(!confirmations.has_work(shards));
+    }
+}

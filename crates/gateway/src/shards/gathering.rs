@@ -30,10 +30,10 @@ impl Gathering {
         self.reads.push(read);
     }
 
-    /// The reads that are to leave now.
-    pub fn take_due(&mut self, now: Duration) -> impl Iterator<Item = Read> {
+    /// The reads that are to leave now. A trip with no queue takes the `least` time.
+    pub fn take_due(&mut self, now: Duration, least: Duration) -> impl Iterator<Item = Read> {
         let may_wait = (1..PACKET_BYTES).contains(&self.bytes);
-        self.due = self.spacing.wait(now).filter(|_| may_wait);
+        self.due = self.spacing.wait_for_queue(now, least).filter(|_| may_wait);
         if let Some(first) = self.reads.first().filter(|_| self.due.is_none()) {
             self.spacing.note_sent(now, first.id);
         }
@@ -48,6 +48,10 @@ impl Gathering {
 
     pub fn note_answer(&mut self, now: Duration, id: u64) {
         self.spacing.note_answer(now, id);
+    }
+
+    pub fn unanswered_since(&self) -> Option<Duration> {
+        self.spacing.unanswered_since()
     }
 
     pub fn due(&self) -> Option<Duration> {

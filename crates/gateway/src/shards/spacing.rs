@@ -9,10 +9,17 @@ use std::time::Duration;
 use crate::config::Rule;
 
 /// An answer that takes no longer than this has met no queue to speak of.
-const PROMPT: Duration = Duration::from_millis(2);
+pub const PROMPT: Duration = Duration::from_millis(2);
 /// A message then waits for an eighth of a trip on average.
-const PACKETS_PER_TRIP: u32 = 4;
-const GAP_MAX: Duration = Duration::from_millis(25);
+pub const PACKETS_PER_TRIP: u32 = 4;
+pub const GAP_MAX: Duration = Duration::from_millis(25);
+const GAP_FOR_QUEUES_MAX: Duration = Duration::from_millis(60);
+
+/// The time between two packets of reads, where a `trip` would take the `least` time but for queues. Waiting here is better
+/// than in those, since it holds up no heartbeat. On average a read then waits as long in both places.
+pub fn gap_for_queues(trip: Duration, least: Duration) -> Duration {
+    GAP_FOR_QUEUES_MAX.min(trip.saturating_sub(least) * 2)
+}
 
 /// The messages have rising numbers. An answer to any shows that those before it have arrived.
 #[derive(Default)]
@@ -41,17 +48,35 @@ impl Spacing {
         }
     }
 
+    /// When a packet left that has had no answer, nor has any behind it.
+    pub fn unanswered_since(&self) -> Option<Duration> {
+        self.timed.map(|it| it.1)
+    }
+
     /// How long answers take, if they are slow.
     #[inline]
     pub fn slow_trip(&self) -> Option<Duration> {
         self.trips.into_iter().min().filter(|&it| it > PROMPT && Rule::SlowLinksAreSpaced.is_kept())
     }
 
+    /// The same by the last two trips, of which one may be under way. That shows a growing queue sooner.
+    pub fn present_trip(&self, now: Duration) -> Option<Duration> {
+        let under_way = self.timed.map_or(Duration::ZERO, |it| now.saturating_sub(it.1));
+        self.slow_trip().map(|_| self.trips[0].min(self.trips[1].max(under_way)))
+    }
+
     /// When the next packet may leave, if not now. What is sent in one turn leaves together.
     #[inline]
     pub fn wait(&self, now: Duration) -> Option<Duration> {
-        let (_, sent) = self.last.filter(|it| it.1 < now)?;
-        Some(sent + GAP_MAX.min(self.slow_trip()? / PACKETS_PER_TRIP)).filter(|&due| now < due)
+        self.wait_for_queue(now, Duration::MAX)
+    }
+
+    /// The same for reads, which also wait [for the queues](gap_for_queues).
+    #[inline]
+    pub fn wait_for_queue(&self, now: Duration, least: Duration) -> Option<Duration> {
+        let ((_, sent), trip) = (self.last.filter(|it| it.1 < now)?, self.slow_trip()?);
+        let gap = GAP_MAX.min(trip / PACKETS_PER_TRIP);
+        Some(sent + gap.max(gap_for_queues(trip, least))).filter(|&due| now < due)
     }
 }
 

@@ -61,6 +61,9 @@ pub struct Fleet {
     /// The longest that those wait for a core
     #[arg(long, value_name = "MS", default_value_t = 60)]
     pub core_wait: u64,
+    /// Whatever gateways send to the first node's replica is so much later
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub late_node: u64,
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     pub warmup: u64,
     #[arg(long, value_name = "MS", default_value_t = 1000)]
@@ -146,6 +149,7 @@ impl Fleet {
         // The clocks' first votes are wide, and last for longer in a larger region.
         world.run_for(Duration::from_secs(4) + Duration::from_millis(80) * self.shards.into())?;
         self.starve(&mut world, capacity);
+        world.delay_requests(0, Duration::from_millis(self.late_node));
         let mut clients = Clients::new(self, &mut world, dice);
         clients.run_for(&mut world, Duration::from_millis(self.warmup))?;
 

@@ -318,7 +318,8 @@ impl Sockets {
     pub fn next_wake(&self, now: Duration, net: &Network) -> Duration {
         let full = self.open.iter().filter(|(_, polled)| polled.is_full);
         let drained = full.map(|(&connection, _)| now + full_for(self.node, connection, net));
-        let due = if self.clients.has_work() { now } else { self.clients.next_look() };
+        let timers = self.clients.next_look().min(self.clients.next_beat());
+        let due = if self.clients.has_work() { now } else { timers };
         drained.fold(due, Duration::min)
     }
 

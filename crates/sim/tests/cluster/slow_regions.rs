@@ -36,6 +36,27 @@ fn the_plain_address_keeps_up_where_packets_are_scarce() {
 }
 
 #[test]
+fn with_few_reads_on_each_link_the_plain_address_levels_off_where_packets_are_too_scarce() {
+    let usual = "fleet --hop 1500 --hop-jitter 1000 --keys 500 --warmup 1500 --duration 300";
+    let options = "--shards 8 --gateways 8 --rate 1100 --packets 1600";
+    let findings = Fleet::parse_from(format!("{usual} {options}").split(' ')).play(|_| {}).unwrap();
+    println!("{findings}");
+    assert_eq!(findings.reads.failed(), 0);
+    assert!(findings.reads.percentile(50) < millis(150));
+}
+
+#[test]
+fn reads_go_to_another_region_while_a_neighbour_answers_all_of_them_late() {
+    let findings = play("--rate 1000 --gateways 4 --late-node 200");
+    assert!(findings.reads.percentile(85) < millis(100));
+}
+
+#[test]
+fn a_witness_that_answers_every_question_late_is_passed_over() {
+    assert!(play("--rate 1000 --late-node 25").reads.percentile(85) < millis(25));
+}
+
+#[test]
 fn a_node_that_is_only_a_gateway_proves_the_time_and_repeats_no_read() {
     let findings = play("--rate 1500 --gateway-node");
     assert!(findings.packets(&["RepeatedRead"]) < 0.002);
