@@ -1,6 +1,9 @@
 //! How long a thread rests between its rounds of turns, and what it puts off while its machine is full.
 //!
-//! Only a node that shares a core rests. Each rest ends a little late, by the time that the thread waits for a core. The
+//! A round costs much the same for one message as for twenty, and mostly for waking up. So a node rests for a part of the trip to
+//! its neighbours, where that is slow. Every command waits for such a trip anyway, and it is longest while machines are short of CPU.
+//!
+//! A node that shares a core always rests. Each rest ends a little late, by the time that the thread waits for a core. The
 //! longer that is, the more work the node does at once: reads gather, rests grow, and so do the ticks of its shards. That costs
 //! less for each command, so the machine's queues stay short, and pops pass. See journal/crowded-machine.md.
 
@@ -10,6 +13,10 @@ use crate::Settings;
 
 /// Reads gather for about this many times the wait for a core. The higher it is, the shorter that wait stays.
 const GAIN: u32 = 100;
+/// A node on a slow network has about so many rounds in the time of a trip.
+const ROUNDS_PER_TRIP: u32 = 4;
+/// A commit waits for some ten rounds, and for half of each one's rest.
+const REST_FOR_TRIP_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Default)]
 pub struct Pace {
@@ -21,6 +28,8 @@ pub struct Pace {
     pub spin: Duration,
     /// How late its last rests have ended, on average.
     core_wait: Duration,
+    /// See [`super::Wish::trip`].
+    pub(super) trip: Duration,
 }
 
 /// What a thread tells its parts before each turn.
@@ -60,7 +69,10 @@ impl Pace {
             (false, true) => interval / 8,
             (false, false) => (interval + strain / 8).min(interval * 2).min(idle_interval),
         };
-        Circumstances { is_busy, is_starved: strain > interval * 4, rest, readers_gather: strain }
+        let for_trip = (self.trip / ROUNDS_PER_TRIP).min(REST_FOR_TRIP_MAX);
+        let is_starved = strain > interval * 4 || for_trip == REST_FOR_TRIP_MAX.max(interval);
+        let rest = rest.max(if is_busy { for_trip / 2 } else { for_trip });
+        Circumstances { is_busy, is_starved, rest, readers_gather: strain }
     }
 }
 
@@ -85,6 +97,17 @@ mod tests {
         assert_eq!(after(10, false, &[(99, 1000)]), (19, 79, true));
         assert_eq!(after(10, false, &[(99, 900_000)]), (20, 320, true));
         assert_eq!(after(10, false, &[(99, 900_000), (99, 150)]), (10, 0, false));
+    }
+
+    #[test]
+    fn a_node_with_its_own_cores_rests_only_for_a_part_of_a_slow_trip() {
+        let after = |(trip, is_busy)| {
+            let pace = Pace { trip: Duration::from_millis(trip), ..Pace::default() };
+            let it = pace.circumstances(is_busy, false);
+            (it.rest.as_micros(), it.is_starved)
+        };
+        let rests = [(0, false), (4, false), (90, false), (90, true)].map(after);
+        assert_eq!(rests, [(0, false), (1000, false), (2000, true), (1000, true)]);
     }
 
     #[test]

@@ -78,6 +78,11 @@ impl Shift {
         self.posts[part].has_input = true;
     }
 
+    /// Takes the [trip](Wish::trip) of the node's gateway, which may have another thread.
+    pub fn set_trip(&mut self, trip: Duration) {
+        self.pace.trip = trip;
+    }
+
     pub fn end_turn(&mut self, part: usize, wish: Wish) {
         self.posts[part].wish = wish;
     }

@@ -53,6 +53,8 @@ pub struct Wish {
     pub is_hot: bool,
     /// It is a gateway that others help.
     pub has_readers: bool,
+    /// See [`gateway::Gateway::slow_trip`].
+    pub trip: Duration,
 }
 
 #[derive(Debug, PartialEq)]

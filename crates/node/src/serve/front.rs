@@ -206,7 +206,8 @@ impl Front {
     pub fn wish(&self) -> Wish {
         let due = if self.links.has_work() { Duration::ZERO } else { self.side.next_wake() };
         let has_readers = self.side.gateway().readers() > 0;
-        Wish { is_forwarding: self.has_forwarded, has_readers, ..self.clients.wish(due) }
+        let trip = self.side.gateway().slow_trip();
+        Wish { is_forwarding: self.has_forwarded, has_readers, trip, ..self.clients.wish(due) }
     }
 
     /// Does what the gateway side asks, up to the next thing that only the first gateway's part can do.

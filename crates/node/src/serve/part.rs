@@ -46,6 +46,8 @@ pub struct Part {
     turn_began: AtomicU64,
     is_hot: AtomicBool,
     has_readers: AtomicBool,
+    /// In nanoseconds.
+    trip: AtomicU64,
     inner: Mutex<Inner>,
 }
 
@@ -68,7 +70,7 @@ impl Part {
         handler: impl Handler + 'static,
     ) -> io::Result<Part> {
         let (urgent, patient) = (Some(poller.registry().try_clone()?), None);
-        let (turns, slowness, busy, is_hot, has_readers) = Default::default();
+        let (turns, slowness, busy, is_hot, has_readers, trip) = Default::default();
         let polling = Polling { poller, handler: Box::new(handler) };
         let inner = Mutex::new(Inner { polling, turns, slowness });
         let turn_began = AtomicU64::new(NOT_IN_TURN);
@@ -82,6 +84,7 @@ impl Part {
             turn_began,
             is_hot,
             has_readers,
+            trip,
             inner,
         })
     }
@@ -108,6 +111,11 @@ impl Part {
     /// See [`Wish::has_readers`].
     pub fn has_readers(&self) -> bool {
         self.has_readers.load(Relaxed)
+    }
+
+    /// See [`Wish::trip`].
+    pub fn trip(&self) -> Duration {
+        Duration::from_nanos(self.trip.load(Relaxed))
     }
 
     /// For how long its present turn has lasted.
@@ -139,6 +147,7 @@ impl Part {
         self.busy.0.fetch_add(took.as_nanos() as u64, Relaxed);
         self.is_hot.store(wish.is_hot, Relaxed);
         self.has_readers.store(wish.has_readers, Relaxed);
+        self.trip.store(wish.trip.as_nanos() as u64, Relaxed);
         slowness.note("turn", took);
         Ok(ControlFlow::Continue(wish))
     }

@@ -16,6 +16,8 @@ pub struct Shift<'a> {
     clock: Clock,
     shift: turns::Shift,
     parts: Vec<&'a Part>,
+    /// The parts whose [trip](Part::trip) it goes by.
+    company: Vec<&'a Part>,
     /// Scratch space, empty between calls.
     watched: Vec<PollFd<'a>>,
 }
@@ -24,7 +26,13 @@ impl<'a> Shift<'a> {
     /// The parts take their turns in this order, so input should flow from each to the next.
     pub fn new(clock: Clock, pace: Pace, parts: impl IntoIterator<Item = &'a Part>) -> Shift<'a> {
         let parts = Vec::from_iter(parts);
-        Shift { clock, shift: turns::Shift::new(pace, parts.len()), parts, watched: Vec::new() }
+        let shift = turns::Shift::new(pace, parts.len());
+        Shift { clock, shift, company: parts.clone(), parts, watched: Vec::new() }
+    }
+
+    /// Has it keep pace with these parts, whichever threads run them.
+    pub fn among(self, all: &'a [Part]) -> Shift<'a> {
+        Shift { company: Vec::from_iter(all), ..self }
     }
 
     /// Runs parts that no other thread may take over. See [`Shift::run`].
@@ -54,7 +62,10 @@ impl<'a> Shift<'a> {
                     }
                 }
                 Step::EndOfRound(began) if is_done(began) => break,
-                Step::EndOfRound(_) => {}
+                Step::EndOfRound(_) => {
+                    let trip = self.company.iter().map(|it| it.trip()).max();
+                    self.shift.set_trip(trip.unwrap_or_default());
+                }
             }
         }
         self.parts.iter().for_each(|part| part.bell.hand_over());
