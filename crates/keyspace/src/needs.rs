@@ -43,7 +43,7 @@ pub enum Readiness {
 }
 
 impl Need {
-    pub const FIRST: Need = Need::Item(Kind::List);
+    pub const LAST: Need = Need::DueJob;
 
     /// The need of the last waiter that can stand in this one's line.
     pub fn end_of_line(self) -> Need {
@@ -62,10 +62,11 @@ impl Need {
         }
     }
 
-    /// The first need of each line that concerns this group.
-    pub fn lines_of(group: Bytes) -> impl Iterator<Item = Need> {
-        let (due, group) = ((group == LEASES).then_some(Need::DueJob), Arc::new(group));
-        [Need::NewEntry(group.clone()), Need::IdleEntry(group, 0)].into_iter().chain(due)
+    /// The first need of each line that concerns this group. Those of its consumers are left out if there are none.
+    pub fn lines_of(group: Bytes, has_consumers: bool) -> impl Iterator<Item = Need> {
+        let due = (group == LEASES).then_some(Need::DueJob);
+        let lines = |group: Arc<Bytes>| [Need::NewEntry(group.clone()), Need::IdleEntry(group, 0)];
+        has_consumers.then(|| lines(group.into())).into_iter().flatten().chain(due)
     }
 
     /// Whether time alone can meet it.

@@ -186,6 +186,11 @@ impl Lines {
         self.places.has_any(key)
     }
 
+    /// Whether any of the key's waiters is a consumer of a group.
+    pub fn has_consumers(&self, key: &Bytes) -> bool {
+        self.places.has_line_of_group(key)
+    }
+
     /// All who have this need of the key, first to last.
     pub fn whole(&self, key: Bytes, need: Need) -> Vec<&Waiter> {
         let line = self.places.line_from(&key, Bound::Included(&need)).filter(|it| *it.0 == need);

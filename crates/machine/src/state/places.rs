@@ -125,6 +125,10 @@ impl<T: Clone> Places<T> {
         self.get(key).is_some()
     }
 
+    pub fn has_line_of_group(&self, key: &[u8]) -> bool {
+        self.get(key).is_some_and(|it| !it.of_groups.is_empty())
+    }
+
     /// The key's first line whose need lies beyond `from`.
     pub fn line_from(&self, key: &[u8], from: Bound<&Need>) -> Option<(&Need, &Line<T>)> {
         let (lines, range) = (self.get(key)?, (from, Bound::Unbounded));
