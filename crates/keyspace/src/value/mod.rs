@@ -31,3 +31,4 @@ pub use types::{Builder, Decoded, Items, Kind, Type, Value};
 /// From this size a string has an allocation to itself. Replies then share it rather than copy it,
 /// and no header pushes a round size such as 2 KiB into the allocator's next class.
 const SHARED_BYTES_MIN: usize = 1024;
+pub(crate) use stream::Finished;

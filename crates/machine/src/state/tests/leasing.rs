@@ -509,6 +509,37 @@ fn a_booking_of_several_jobs_answers_in_the_order_sent_or_changes_nothing() {
     assert_eq!(rig.run_op(multi([&c, "XLEN t"])), Reply::Array(vec![Reply::OK, Reply::Integer(0)]));
 }
 
+/// The undo log keeps single jobs, and then the whole stream if there are many, one is large, or another command changes it.
+#[test]
+fn a_booking_that_fails_leaves_its_stream_exactly_as_it_was() {
+    for (count, bytes) in [(1, 1), (3, 1), (3, 5000), (100, 1)] {
+        for between in ["INCR n", "WB.LATER t 5 x", "DEL t", "FLUSHDB"] {
+            let mut rig = Rig::new();
+            rig.run(&format!("RPUSH q{}", numbered(&"x".repeat(bytes), count)));
+            let taken = jobs(&rig.run("WB.TAKE q t 100 COUNT 100"));
+            let mut steps = Vec::from_iter(taken.iter().map(|it| format!("WB.DONE t {}", it.0)));
+            steps.rotate_left(count / 2);
+            steps.insert(count.div_ceil(2), between.into());
+            steps.push("WB.DONE t 1".into());
+            let saved = |rig: &Rig| {
+                let State { keyspace, tables, .. } = &rig.state;
+                (keyspace.pack(b"t", tables.stamp), keyspace.used_bytes())
+            };
+            let before = saved(&rig);
+            let commands = steps.iter().map(|it| it.split(' ').map(|it| it.to_owned().into()));
+            let commands = commands.map(Iterator::collect).collect();
+            assert_error(
+                rig.run_op(Op::Transaction { watches: Vec::new(), commands }),
+                "EXECABORT",
+            );
+            assert!(saved(&rig) == before, "{count} of {bytes} bytes, with {between}");
+            rig.wait(1, 200 * MS);
+            let again = jobs(&rig.run("WB.TAKE q t 100 COUNT 100"));
+            assert!(again.iter().map(|it| &it.1).eq(taken.iter().map(|it| &it.1)));
+        }
+    }
+}
+
 /// Behind costly ops a booking may do only a little work. Its result's size moves the point at which that runs out.
 #[test]
 fn a_booking_in_a_spent_envelope_is_whole_or_changes_nothing() {
