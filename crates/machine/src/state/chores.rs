@@ -97,11 +97,13 @@ pub fn run(state: &mut State, elapsed: Duration, context: &mut Context) {
     let pace = if is_late { limits.nanos_per_late_swept() } else { limits.nanos_per_swept() };
     let earned = elapsed.as_nanos() as usize / pace;
     state.tables.sweep_credit += earned.min(limits.swept_for_time()) as u64;
+    state.is_doing_chores = true;
     IN_EVERY_ENVELOPE.iter().for_each(|chore| (chore.run)(state, context));
     if state.tables.stamp >= state.tables.next_chores {
         state.tables.next_chores = state.tables.stamp + state.lifetimes().chore_interval();
         AT_INTERVALS.iter().for_each(|chore| (chore.run)(state, context));
     }
+    state.is_doing_chores = false;
 }
 
 /// Lets the sweep keep up with any rate of writes.

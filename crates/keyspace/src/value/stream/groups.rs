@@ -140,6 +140,11 @@ impl ConsumerGroup {
         self.line.iter_from(start)
     }
 
+    /// How many in line have this date or an earlier one.
+    pub fn count_through(&self, date: u64) -> usize {
+        self.line.count_before(date.saturating_add(1))
+    }
+
     /// The first date in line that is not below this one.
     pub fn first_date_from(&self, date: u64) -> Option<u64> {
         self.line.first_date_from(date)

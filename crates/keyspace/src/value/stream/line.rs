@@ -100,6 +100,10 @@ impl Line {
         })
     }
 
+    pub fn count_before(&self, date: u64) -> usize {
+        self.first_tries.rank(date) + self.others.rank(date)
+    }
+
     pub fn first_date_from(&self, date: u64) -> Option<u64> {
         let trees = [&self.first_tries, &self.others].into_iter();
         trees.filter_map(|tree| Some(tree.nth(tree.rank(date))?.0)).min()

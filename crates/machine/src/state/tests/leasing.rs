@@ -432,6 +432,27 @@ fn any_number_of_spent_jobs_hide_no_due_job_of_their_own_pair_or_a_later_one() {
 }
 
 #[test]
+fn a_mass_of_spent_jobs_makes_no_take_or_push_costly_and_is_buried_all_the_same() {
+    let mut rig = Rig::new();
+    rig.lease_thousands(20);
+    rig.run("RPUSH q a");
+    rig.wait(1, 80 * SECOND);
+    let (take, most) =
+        ("WB.TAKE q t 900000 BLOCK 0 TRIES 1 dead", rig.state.limits().debtless_work());
+    assert_eq!(named(&rig.run(take)), "a#1");
+    assert!(rig.state.last_work() < most, "{}", rig.state.last_work());
+    for session in [2, 3] {
+        rig.park(session, command(take));
+        assert!(rig.state.last_work() < 2 * most, "{}", rig.state.last_work());
+    }
+    rig.run("RPUSH q b");
+    assert!(rig.state.last_work() < most, "{}", rig.state.last_work());
+    assert_eq!(named(&rig.woken(2).unwrap()), "b#1");
+    (0..50).for_each(|_| _ = rig.wait(3, 100 * MS));
+    assert_eq!(rig.read("LLEN dead"), Reply::Integer(20_000));
+}
+
+#[test]
 fn a_later_pair_gets_no_turn_while_deleted_entries_hide_a_due_job() {
     let mut rig = Rig::new();
     rig.lease_thousands(20);
