@@ -109,6 +109,14 @@ fn every_type_takes_at_most_twice_what_is_counted_after_growing_and_after_draini
         scale.run_for_each(take, 1..ITEMS);
         report.extend(scale.complaint(take));
     }
+    // A job is in more trees from its second try on.
+    let mut scale = Scale::new();
+    scale.run_for_each("rpush K N", 0..ITEMS);
+    for try_number in ["first", "second"] {
+        scale.time += 1_000_000_000;
+        scale.run_for_each("wb.take K K:taken 500 count 10", 0..ITEMS / 10);
+        report.extend(scale.complaint(try_number));
+    }
     // These lists are of about three blocks, and those at their ends may be nearly empty.
     for first in (0..80).step_by(5) {
         let (mut scale, trim) = (Scale::new(), format!("ltrim K {} {}", 400 + first, 505 + first));
