@@ -45,6 +45,22 @@ So every job or two takes a commit. To get round that, a shard must learn someth
 | Saves that commit with any hand-out | Intents for all saves, which count if any queue's shard has logged its share. | Intents are never shared, so a busy key fails likewise. A read must ask every such shard. |
 | Hand-outs in doubt | A push is logged at once, and its list waits for the verdict. | Every pop of a busy queue would take two commits. |
 
+### A second look
+
+We looked again for a rule that is complete and keeps the pace, and built none. To take fewer commits than jobs, `S2` must be logged while `H1` is still undecided.
+Until `H1` has run, nobody may see `S2` and miss `H1`. So either readers wait at the key of `S2`, or they wait at the key of `H1`, or `S2` has a later time. Those are the rows above. These are their cheapest forms in the present code:
+
+| Form | Why not |
+|---|---|
+| All of a window's saves go as [parts](parallel-commit.md), one to a shard, and each is settled at its place in the order | It would make a bulk load of new keys whole in two commits, for any queues. But a key that exists needs notice before it is held, as in a convoy, which made 139 commands a second. No script can be a part |
+| A lane stamps the saves a commit further ahead, and the hand-outs get that same time once the saves are on disk | A lane's times only rise, so every other write of that region would wait as long. A save that is on disk can still be turned away, by a held key, a move or a full shard |
+| The worker's gateway drops a job whose save has failed, as it does for a promised push | It covers pops and takes. `LMOVE`, scripts, `LRANGE` and streams would still show the job |
+| A script counts as a hand-out only if its text names one, and its shard enforces that | It would spare the complete rule a limiter that uses `INCR`. One that uses `ZADD`, and BullMQ with several queues, would still take a commit for each change of shard |
+| A push awaits every save if it names none, and workers use its list | It spares loads and limiters, and is still a guess. Most such items are whole jobs with no save, so a connection that also fills a cache would get about eight pushes a second |
+
+So the least costly complete rule is still the one in the table of figures. It would turn a loss that needs a fault, a mixed connection and a hidden id into a stall that needs none of them:
+[a load of five types](whole-jobs.md#trials-without-names) made 41 commands a second. We judge that to be the worse bug.
+
 ## Wrong guesses
 
 - A connection whose hand-outs are all for one shard was thought to be cheap in any case. But a shared one then goes from convoy to convoy, each of which holds all its cache keys. It made 139 commands a second, so a `GET` took 1.4 s.

@@ -7,6 +7,24 @@ That the machine's clock moved in the first run is inferred, since nothing recor
 
 **What was done.** The tests assumed a clock that nobody corrects, so a `TestCluster`'s nodes now take their wall clock from the monotonic one. Their assertions are unchanged.
 
-**What is left.** A fix must keep for each key and field whether its expiry was given as a date, and move those ages against each step. That has not been tried.
+**Why no fix keeps the promises.** Give a key the date D, and step all wall clocks to a date beyond D. Three things are wanted:
+
+1. `TIME` follows the wall clocks, which is promised.
+2. [No step kills a key](../../docs/internals/clocks.md#the-calendar), so that a bad time server deletes nothing.
+3. `EXPIRETIME` still says D, and is true: the key is gone once `TIME` has passed it.
+
+By 1 and 3 the key is gone, and by 2 it is there. A smaller step does the same to the keys whose dates lie within it, and no node can tell a correction from an error.
+Redis gives up 2. `dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key` demands 2 of a key that `PXAT` has made, and so contradicts the test below. All that `import` copies has such dates.
+
+None of these was built:
+
+| Option | Why not |
+|---|---|
+| Move the ages of dated keys against each step | It gives up 2. A step must also visit every such key and field |
+| Keep the date beside the age, and show that | The test below would pass, and `import` would be content. But the key would end just when it does now, so the answer would be false where it is now true |
+| Move those ages only for steps back, which make lives longer | Clocks that go back by a day and are put right would leave each such key a day too long. Now they leave it exact |
+| Let dates ignore steps of under a second | Every later `EXPIREAT` would then be that far off, and some would end early |
+
+What `import` reports after a step is true: the copy ends that much sooner or later than its source. `import --mirror` gives it the date again.
 
 **Test.** `known_bug_a_correction_of_all_wall_clocks_moves_a_given_date`.
