@@ -59,6 +59,24 @@ fn many_loaders_at_one_gateway_take_turns() {
     }
 }
 
+/// Each commit then takes longer than a queue may, however little is sent. Each region used to get 18 to 32 writes a second.
+#[test]
+fn loaders_in_every_region_keep_their_pace_where_syncs_are_slow() {
+    let link = Bandwidth { bytes_per_second: 4_000_000, ..Bandwidth::UNLIMITED };
+    let plan = Plan { bandwidths: vec![Some(link); 4], ..Plan::finite(1, 4) };
+    let mut scene = Scene::new(Plan { sync_time: millis(120), ..plan });
+    (0..4).for_each(|node| {
+        scene.add(Traffic { connections: 20, ..Traffic::bulk_loader(node, 0, 8) })
+    });
+    scene.run(8000);
+    let span = scene.run(8000);
+    scene.finish_load();
+    let regions = [0, 1, 2, 3].map(|node| scene.load.measure(&span, |it| it.node == node));
+    regions.iter().for_each(|it| println!("{it}"));
+    assert!(regions.iter().all(|it| it.failed() == 0 && it.goodput > 60.0));
+    scene.end();
+}
+
 /// One checkpoint falls in the overload, and none is under way as that ends.
 #[test]
 fn at_twice_its_load_a_shard_keeps_its_pace_and_strands_few_jobs() {
