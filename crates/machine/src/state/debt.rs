@@ -5,6 +5,8 @@
 //!
 //! An op's cost is known only once it has run. So the debt is kept by *kind* of op too: the many attempts of a flood
 //! are then cut short, and an occasional costly op of another kind still runs.
+//!
+//! From level 4, work counts for as long as it [really takes](crate::Payload::slowness_percent).
 
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ use level::Limits;
 use prost::Message;
 use timestamp::Time;
 use wire::{Op, ScriptCommand, fingerprint};
+
+use super::budget::Budget;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Debt {
@@ -61,11 +65,12 @@ impl Debt {
 
     /// Counts what an op has caused beyond its free work.
     #[inline]
-    pub fn add(&mut self, now: Time, op: &Op, work: usize, limits: Limits) {
+    pub fn add(&mut self, now: Time, op: &Op, work: usize, budget: &Budget) {
+        let limits = budget.level().limits();
         if work > limits.debtless_work() && !op.commands().is_empty() {
             // The ration answers for the rest of a long request.
             let owed = work.min(limits.script_work()) - limits.debtless_work();
-            self.add_owed(now, kind_of(op), owed, limits);
+            self.add_owed(now, kind_of(op), budget.real_work(owed), limits);
         }
     }
 

@@ -9,6 +9,7 @@ mod backlogs;
 mod clocks;
 mod cluster_address;
 mod consumers;
+mod costly_writes;
 mod crossing_limits;
 mod crossing_oracle;
 mod crossing_starvation;
