@@ -26,6 +26,8 @@ pub struct Queue {
     /// The part of `request_bytes` that is at or behind the cursor.
     unsent_bytes: usize,
     reply_bytes: usize,
+    /// All that the cursor has ever passed.
+    sent_bytes: u64,
 }
 
 impl Queue {
@@ -60,6 +62,10 @@ impl Queue {
 
     pub fn unsent_bytes(&self) -> usize {
         self.unsent_bytes
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -121,7 +127,9 @@ impl Queue {
     }
 
     pub fn advance_cursor(&mut self) {
-        self.unsent_bytes -= self.at(self.cursor).request_bytes();
+        let bytes = self.at(self.cursor).request_bytes();
+        self.unsent_bytes -= bytes;
+        self.sent_bytes += bytes as u64;
         self.cursor += 1;
     }
 

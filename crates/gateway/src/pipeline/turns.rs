@@ -10,13 +10,19 @@ use cluster::ShardId;
 
 use super::Pipeline;
 use super::dispatch::Wait;
+use super::plan::Plan;
 use crate::shards::Shards;
+
+/// A turn is for at least one write. So a write of more than this stands in a line of its own, or a crowd of them would keep
+/// each small one waiting for seconds.
+const LARGE_BYTES: usize = 16 << 10;
 
 /// Pops and other writes stand in two lines. In each, those that have gone longest without a write are served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     pub is_pop: bool,
     pub last_logged: Duration,
+    pub is_large: bool,
 }
 
 /// The bytes that are left of the connection's last turn in each shard.
@@ -52,13 +58,23 @@ impl Pipeline {
     }
 
     pub fn rank(&self) -> Rank {
-        Rank { is_pop: self.goes_as_pop(self.queue.cursor()), last_logged: self.last_logged }
+        let next = self.queue.cursor();
+        let is_large = self.queue.get(next).is_some_and(|it| it.request_bytes() > LARGE_BYTES);
+        Rank { is_pop: self.goes_as_pop(next), last_logged: self.last_logged, is_large }
     }
 
+    /// The size of all the commands that it has sent.
+    pub fn sent_bytes(&self) -> u64 {
+        self.queue.sent_bytes()
+    }
+
+    /// A booking goes as a pop too, since it finishes work where a push adds some.
+    ///
     /// A pop behind its own connection's push would gain nothing by passing others, and its reply would be late.
     #[inline]
     pub(super) fn goes_as_pop(&self, number: u64) -> bool {
-        let takes = |number| self.queue.get(number).is_some_and(|it| it.plan().takes());
+        let drains = |it: &Plan| it.takes() || it.change.as_ref().is_some_and(|it| it.is_of_lease);
+        let takes = |number| self.queue.get(number).is_some_and(|it| drains(it.plan()));
         takes(number) && (number == self.queue.head() || takes(number - 1))
     }
 

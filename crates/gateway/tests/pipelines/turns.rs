@@ -80,6 +80,19 @@ fn a_write_waits_for_its_turn_for_as_long_as_its_shard_commits() {
     assert_eq!((replies.len(), replies.iter().filter(|it| *it == ":1").count()), (8, 5));
 }
 
+#[test]
+fn one_slow_commit_has_no_write_of_the_line_refused() {
+    let mut rig = Rig::without_uploads();
+    let clients = [(); 4].map(|()| rig.client());
+    clients.iter().for_each(|&client| rig.send(client, &large_append("x")));
+    let bystander = rig.client();
+    for seq in 1..=4 {
+        rig.wait(bystander, 1200);
+        rig.count(NEAR[0], seq);
+    }
+    assert_eq!(clients.map(|client| rig.wait(client, 1)), [[":1"]; 4]);
+}
+
 /// It may have sent the write again on another connection.
 #[test]
 fn but_not_once_its_client_has_given_up() {
@@ -92,6 +105,35 @@ fn nor_until_its_library_would_time_it_out() {
     assert_eq!(replies_after_turns(8, false, "ioredis"), [":1"; 8]);
     let replies = replies_after_turns(4, false, "go-redis");
     assert_eq!(replies, [[":1"; 4], ["-TRYAGAIN"; 4]].concat());
+}
+
+#[test]
+fn a_small_write_does_not_wait_for_a_whole_line_of_large_ones() {
+    let mut rig = Rig::without_uploads();
+    for _ in 0..8 {
+        let client = rig.client();
+        rig.send(client, &large_append("a"));
+    }
+    assert_eq!(sent(&mut rig), "a");
+    let small = rig.client();
+    rig.send(small, &format!("APPEND {FIRST} small\r\n"));
+    assert_eq!(sent(&mut rig), "");
+    rig.now += Duration::from_millis(400);
+    rig.count(NEAR[0], 1);
+    rig.wait(small, 1);
+    assert!(rig.submits[0].1.batch.ops.windows(5).take(100).any(|it| it == b"small"));
+}
+
+#[test]
+fn a_booking_passes_a_line_of_pushes() {
+    let mut rig = Rig::without_uploads();
+    let clients = [(); 600].map(|()| rig.client());
+    let push = format!("RPUSH {FIRST} {}\r\n", "x".repeat(1000));
+    clients.iter().for_each(|&client| rig.send(client, &push));
+    sent(&mut rig);
+    let worker = rig.client();
+    rig.send(worker, &format!("WB.DONE {FIRST} 101\r\n"));
+    assert_eq!(rig.requests(), [(NEAR[0], "write")]);
 }
 
 #[test]
