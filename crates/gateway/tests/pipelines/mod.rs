@@ -15,6 +15,7 @@ mod late_replies;
 mod leaving;
 mod levels;
 mod long_gaps;
+mod memory;
 mod open_connections;
 mod resends;
 mod retries;

@@ -105,6 +105,13 @@ impl Output {
         self.len() - self.shared_bytes
     }
 
+    /// What has been written, but is still in memory with the rest of its piece.
+    #[inline]
+    pub fn spent_bytes(&self) -> usize {
+        let first = self.ahead.front();
+        self.consumed + first.map_or(0, |it| it.own_bytes.saturating_sub(it.bytes.len()))
+    }
+
     pub fn written(&self) -> u64 {
         self.written
     }

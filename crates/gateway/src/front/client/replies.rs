@@ -1,0 +1,90 @@
+//! Keeps the replies of all a node's connections within its memory, wherever they wait.
+//!
+//! A read can be sent again. So an answer for which the node has no room is dropped as it comes, and its connection then reads
+//! one at a time. A connection that holds little is never held up, and the reply of a write is always kept.
+
+use std::time::Duration;
+
+use wire::Time;
+
+use super::{Client, STRANGER_OUTPUT_BYTES};
+use crate::front::connection::Login;
+use crate::node::server::Server;
+use crate::node::unfinished::FREE_BYTES;
+use crate::shards::{Purpose, ShardResult, View};
+
+/// Once all clients together have this many times one client's limit unread, that limit drops.
+const SHARED_OUTPUT_FACTOR: usize = 4;
+const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
+
+/// A client is *stuck* if it has taken less than [`FREE_BYTES`] of its output in this time.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+/// How much of its output a client had taken, when it was first seen to have much left.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    written: u64,
+    at: Duration,
+}
+
+impl Client {
+    /// As [`crate::pipeline::Pipeline::take_result`], but a read comes back void if there is no room for its answer.
+    #[inline]
+    pub fn take_result(
+        &mut self,
+        now: Duration,
+        (number, purpose): (u64, Purpose),
+        mut result: ShardResult,
+        (shards, server): (&mut View, &mut Server),
+    ) -> Result<(), ShardResult> {
+        let held = self.output.len() + self.pipeline.reply_bytes();
+        let is_large =
+            matches!(&result, ShardResult::Answered(it) if held + it.reply.len() > FREE_BYTES);
+        if is_large && self.lacks_room(number, server) && self.pipeline.drop_answer(number, purpose)
+        {
+            result = ShardResult::Void { time: Time::ZERO };
+        }
+        let taken = self.pipeline.take_result(now, number, purpose, result, shards);
+        if is_large {
+            server.new_reply_bytes +=
+                (self.output.len() + self.pipeline.reply_bytes()).saturating_sub(held);
+            self.count_usage(server);
+        }
+        taken
+    }
+
+    fn lacks_room(&self, number: u64, server: &Server) -> bool {
+        // One that must wait for an earlier reply counts with the commands, of whose memory it may fill half.
+        let (usage, config) = (server.stats.usage, &server.config);
+        let is_crowded = match self.pipeline.holds_writes() {
+            true => usage.held_bytes >= config.max_held_bytes / 2,
+            false => usage.queued_bytes >= config.max_queued_bytes / 2,
+        };
+        let must_wait = number > self.pipeline.progress().0;
+        !server.has_room_for_replies() || must_wait && is_crowded
+    }
+
+    /// Since when it has been stuck, as far as the calls of this have seen.
+    pub fn stuck_since(&mut self, now: Duration) -> Option<Duration> {
+        let written = self.output.written();
+        self.reading.take_if(|it| written >= it.written + FREE_BYTES as u64);
+        if self.usage.output_bytes <= FREE_BYTES {
+            return None;
+        }
+        let Reading { at, .. } = *self.reading.get_or_insert(Reading { written, at: now });
+        (now >= at + STUCK_AFTER).then_some(at)
+    }
+
+    /// Whether the client has not logged in in time, or is not reading its replies.
+    pub(super) fn must_be_dropped(&self, now: Duration, server: &Server) -> bool {
+        let limit = server.config.max_output_bytes;
+        let is_crowded =
+            server.stats.usage.output_bytes > limit.saturating_mul(SHARED_OUTPUT_FACTOR);
+        let limit = match self.profile.login {
+            Login::Stranger { .. } => STRANGER_OUTPUT_BYTES,
+            Login::Known(_) if is_crowded => CROWDED_OUTPUT_BYTES,
+            Login::Known(_) => limit,
+        };
+        now >= self.login_deadline() || self.output.len() > limit
+    }
+}

@@ -1,0 +1,100 @@
+//! At each bound on a node's memory, some requests go on and finish.
+
+use std::time::Duration;
+
+use waybill_gateway::{ClientId, Event};
+use wire::{Answer, Request, Response, Time};
+
+use super::rig::{FIRST, NEAR, Rig, SECOND};
+
+const MIB: usize = 1 << 20;
+
+/// As a host does, this reads a part of each socket in turn.
+#[test]
+fn a_crowd_whose_commands_do_not_fit_together_finishes_them_all() {
+    let mut rig = Rig::new();
+    let request = format!("*2\r\n$6\r\nSELECT\r\n${MIB}\r\n{}\r\n", "x".repeat(MIB));
+    let mut unread = Vec::from_iter((0..400).map(|_| (rig.client(), request.as_bytes())));
+    while !unread.is_empty() {
+        for (client, rest) in &mut unread {
+            if rig.gateway.wants_input(*client) {
+                let bytes = rig.gateway.read_limit(*client).min(64 << 10).min(rest.len());
+                rig.gateway.handle_input(rig.now, *client, rest.split_off(..bytes).unwrap());
+            }
+        }
+        unread.retain(|it| !it.1.is_empty());
+        rig.now += Duration::from_millis(1);
+        rig.advance();
+        assert_eq!(rig.gateway.stats().evictions, 0);
+        assert!(rig.now < Duration::from_secs(2), "{} are never read", unread.len());
+    }
+    assert_eq!(rig.gateway.stats().commands, 400);
+}
+
+/// Lets time pass, in which so many shards answer each read with 100 kB, and these clients read. Returns what they have read.
+fn run(rig: &mut Rig, millis: u64, shards: usize, readers: &[ClientId]) -> usize {
+    let (reply, mut read) = (format!("$99990\r\n{}\r\n", "x".repeat(99_990)), 0);
+    for _ in 0..millis {
+        rig.advance();
+        while let Some((replica, request)) = rig.gateway.poll_request() {
+            match request {
+                Request::Ping(()) => rig.respond(replica, Response::Pong(rig.status)),
+                Request::Read(it) if replica.shard.0 < shards => {
+                    let (stamp, valid_until, reply) = (Time::ZERO, Time::MAX, reply.clone().into());
+                    let answer = Answer { id: it.id, stamp, valid_until, reply, work: 0 };
+                    rig.respond(replica, Response::Answer(answer));
+                }
+                _ => {}
+            }
+        }
+        for &client in readers {
+            let bytes = rig.gateway.unwritten_bytes(client);
+            rig.gateway.handle_written(rig.now, client, bytes);
+            read += bytes;
+        }
+        let usage = rig.gateway.stats().usage;
+        assert!(usage.output_bytes + usage.held_bytes < 4 * MIB, "{usage:?}");
+        rig.now += Duration::from_millis(1);
+    }
+    read
+}
+
+fn clients_that_send(rig: &mut Rig, text: &str) -> Vec<ClientId> {
+    let clients = Vec::from_iter((0..60).map(|_| rig.client()));
+    clients.iter().for_each(|&client| rig.send(client, text));
+    clients
+}
+
+#[test]
+fn replies_that_do_not_fit_together_are_read_again_as_others_leave() {
+    let mut rig = Rig::with_output_of(MIB);
+    let clients = clients_that_send(&mut rig, &format!("GET {FIRST}\r\n"));
+    run(&mut rig, 500, 2, &[]);
+    assert_eq!(run(&mut rig, 500, 2, &clients), 60 * 100_000);
+}
+
+#[test]
+fn clients_that_do_not_read_are_closed_to_make_room_for_one_that_does() {
+    let mut rig = Rig::with_output_of(MIB);
+    let stuck = clients_that_send(&mut rig, &format!("GET {FIRST}\r\n"));
+    run(&mut rig, 1000, 2, &[]);
+    let reader = rig.client();
+    rig.send(reader, &format!("GET {FIRST}\r\n"));
+    assert_eq!(run(&mut rig, 1500, 2, &[reader]), 100_000);
+    let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
+    assert!(events.any(|it| it == Event::Abort(stuck[0])));
+}
+
+#[test]
+fn replies_behind_a_held_read_are_dropped_and_read_again_once_it_has_its_own() {
+    let mut rig = Rig::with_output_of(MIB);
+    let mut file = cluster::Config::default();
+    file.clients.hold = Duration::from_secs(60);
+    rig.gateway.set_holds(file.holds());
+    rig.gateway.handle_link_down(rig.now, NEAR[1]);
+    let pipeline = format!("GET {SECOND}\r\nGET {FIRST}\r\nGET {FIRST}\r\n");
+    let clients = clients_that_send(&mut rig, &pipeline);
+    assert_eq!(run(&mut rig, 3000, 1, &clients), 0);
+    rig.open(NEAR[1], Duration::ZERO);
+    assert_eq!(run(&mut rig, 3000, 2, &clients), 60 * 3 * 100_000);
+}
