@@ -18,4 +18,4 @@ mod turn;
 pub use pace::{Circumstances, Pace};
 pub use shift::{Shift, Sleep, Step, Watch};
 pub use staffing::{Sample, Staffing, long_work};
-pub use turn::{PAUSE, Part, Progress, Turns, Wish};
+pub use turn::{PAUSE, Part, Progress, SLICE, Turns, Wish};

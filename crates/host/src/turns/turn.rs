@@ -5,8 +5,11 @@
 //! 3. **Send** once to each other node and part. All that a turn has produced goes out as one batch, so batches grow
 //!    with the load.
 //! 4. **Reply** to clients. That takes longest, and no commit waits for it.
+//!
+//! A commit passes six turns of replicas, in several regions. So a replica that has much to apply does that in *slices*,
+//! and between two of them it serves its peers and its disk. Its gateways' sockets cost more, and wait for the turn's end.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use super::Circumstances;
@@ -15,6 +18,13 @@ use super::Circumstances;
 pub const PAUSE: Duration = Duration::from_millis(20);
 /// How often sockets are checked for their deadlines, unless the thread rests for long. All parts tick at the same instants.
 const TICK: Duration = Duration::from_millis(50);
+
+/// How long a thread that has only one part advances before it serves its peers again.
+pub const SLICE: Duration = Duration::from_millis(2);
+/// Slices follow each other for so many times as long as the turn has taken to read, so that sockets get little of a
+/// thread that is full.
+const SLICES_PER_READ: u32 = 16;
+const SLICES_LAST: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(40);
 
 /// Some of a node's state machines, with their sockets.
 ///
@@ -31,6 +41,12 @@ pub trait Part {
     fn advance(&mut self, _now: Duration) -> Result<ControlFlow<()>, Self::Error> {
         Ok(ControlFlow::Continue(()))
     }
+    /// Whether [`Part::advance`] has stopped at the end of a slice.
+    fn is_between_slices(&self) -> bool {
+        false
+    }
+    /// Sends to the peers and reads from them, and from nobody else.
+    fn serve_peers(&mut self, _polled: Duration) {}
     /// Called some twenty times a second, before the turn sends.
     fn tick(&mut self, _polled: Duration, _now: Duration) {}
     fn send(&mut self, _now: Duration) {}
@@ -72,6 +88,7 @@ enum Stage {
     Advance {
         may_read_again: bool,
     },
+    ServePeers,
     Send,
     Reply,
 }
@@ -82,8 +99,10 @@ pub struct Turns {
     next: Stage,
     began: Duration,
     polled: Duration,
-    /// When this turn began to advance.
+    /// When this turn last began to advance.
     advanced: Duration,
+    /// When it must send at the latest, once it has advanced.
+    slices_end: Option<Duration>,
     next_tick: Duration,
 }
 
@@ -95,7 +114,7 @@ impl Turns {
 
     /// Whether the part has begun to change its state machines, and has yet to send what they have said.
     pub fn is_changing(&self) -> bool {
-        matches!(self.next, Stage::Advance { .. } | Stage::Send)
+        matches!(self.next, Stage::Advance { .. } | Stage::ServePeers | Stage::Send)
     }
 
     /// Takes the next stage, which begins a turn if none is under way. `clock` reads the monotonic clock.
@@ -108,7 +127,7 @@ impl Turns {
         self.next = match self.next {
             Stage::Read => {
                 self.began = clock();
-                self.polled = self.began;
+                (self.polled, self.slices_end) = (self.began, None);
                 part.set_circumstances(circumstances);
                 part.read(self.polled);
                 Stage::Advance { may_read_again: true }
@@ -125,8 +144,17 @@ impl Turns {
                     return Ok(Progress::NodeHasLeft);
                 } else {
                     self.advanced = now;
-                    Stage::Send
+                    let length = now.saturating_sub(self.began) * SLICES_PER_READ;
+                    let length = length.clamp(*SLICES_LAST.start(), *SLICES_LAST.end());
+                    let end = *self.slices_end.get_or_insert(now + length);
+                    let goes_on = part.is_between_slices() && now + SLICE < end;
+                    if goes_on { Stage::ServePeers } else { Stage::Send }
                 }
+            }
+            Stage::ServePeers => {
+                self.polled = clock();
+                part.serve_peers(self.polled);
+                Stage::Advance { may_read_again: true }
             }
             Stage::Send => {
                 if self.polled >= self.next_tick {
@@ -154,7 +182,7 @@ mod tests {
     use super::*;
 
     #[derive(Default)]
-    struct Recorder(Vec<String>);
+    struct Recorder(Vec<String>, bool);
 
     impl Part for Recorder {
         type Error = ();
@@ -168,6 +196,14 @@ mod tests {
             Ok(ControlFlow::Continue(()))
         }
 
+        fn is_between_slices(&self) -> bool {
+            self.1
+        }
+
+        fn serve_peers(&mut self, polled: Duration) {
+            self.0.push(format!("peers {polled:?}"));
+        }
+
         fn tick(&mut self, polled: Duration, _: Duration) {
             self.0.push(format!("tick {polled:?}"));
         }
@@ -179,7 +215,11 @@ mod tests {
 
     /// What one turn does if the clock gives these milliseconds, and when the next is due.
     fn turn(turns: &mut Turns, readings: &[u64]) -> (String, u128) {
-        let (mut part, mut readings) = (Recorder::default(), readings.iter());
+        turn_of(Recorder::default(), turns, readings)
+    }
+
+    fn turn_of(mut part: Recorder, turns: &mut Turns, readings: &[u64]) -> (String, u128) {
+        let mut readings = readings.iter();
         loop {
             let clock = || Duration::from_millis(*readings.next().unwrap());
             let progress = turns.step(&mut part, Circumstances::default(), clock).unwrap();
@@ -195,6 +235,21 @@ mod tests {
         assert_eq!(turn(turns, &[7, 8]), ("read 7ms, advance 8ms, tick 7ms".into(), 50));
         assert_eq!(turn(turns, &[49, 51]), ("read 49ms, advance 51ms".into(), 50));
         assert_eq!(turn(turns, &[52, 53]), ("read 52ms, advance 53ms, tick 52ms".into(), 100));
+    }
+
+    #[test]
+    fn a_part_with_a_backlog_serves_its_peers_between_slices_and_the_others_in_the_end() {
+        let steps =
+            |readings| turn_of(Recorder(Vec::new(), true), &mut Turns::default(), readings).0;
+        assert_eq!(
+            steps(&[0, 1, 3, 3, 15, 15]),
+            "read 0ns, advance 1ms, peers 3ms, advance 3ms, peers 15ms, advance 15ms, tick 15ms"
+        );
+        assert_eq!(steps(&[0, 0, 2, 2]), "read 0ns, advance 0ns, peers 2ms, advance 2ms, tick 2ms");
+        assert_eq!(
+            steps(&[0, 9, 47, 47]),
+            "read 0ns, advance 9ms, peers 47ms, advance 47ms, tick 47ms"
+        );
     }
 
     #[test]

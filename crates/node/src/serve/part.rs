@@ -169,6 +169,15 @@ impl turns::Part for Polling {
         self.handler.advance(now)
     }
 
+    fn is_between_slices(&self) -> bool {
+        self.handler.is_between_slices()
+    }
+
+    fn serve_peers(&mut self, polled: Duration) {
+        self.poller.drain(|source, event| self.handler.handle_ready(source, event));
+        self.handler.serve_peers(polled);
+    }
+
     fn tick(&mut self, polled: Duration, now: Duration) {
         self.handler.tick(polled, now);
     }
