@@ -24,6 +24,7 @@ pub mod features;
 pub mod finite;
 pub mod fleet;
 pub mod history;
+pub mod jobs;
 pub mod judge;
 pub mod load;
 pub mod maps;

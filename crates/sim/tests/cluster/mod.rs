@@ -78,6 +78,7 @@ mod shrinking;
 mod slow_regions;
 mod spares;
 pub mod stalls;
+mod starved;
 mod streams;
 mod subscribers;
 mod suspensions;

@@ -1,0 +1,26 @@
+//! The whole job and the hot queue, while hosts take their nodes' cores away. All times here are virtual.
+
+use clap::Parser;
+use waybill_sim::system::jobs::{Findings, Jobs, Phase};
+
+use super::script::millis;
+
+fn play(options: &str) -> Findings {
+    let findings = Jobs::parse_from(format!("jobs {options}").split(' ')).play().unwrap();
+    println!("{findings}");
+    findings
+}
+
+/// The questions about pledges used to lengthen the head starts of the hashes' shards, and with them every commit.
+#[test]
+fn on_calm_machines_no_job_is_picked_up_much_later_than_a_commit_takes() {
+    let findings = play("--shards 3 --rate 200 --workers 200 --duration 3");
+    assert!(findings.phases[&Phase::Pickup][0].percentile(99) < millis(175));
+}
+
+#[test]
+fn a_node_that_runs_for_a_tenth_of_the_time_refuses_no_pop() {
+    let findings =
+        play("--shards 3 --pops --rate 2000 --workers 200 --fits 3:410-490:90 --duration 5");
+    assert_eq!(findings.errors, [].into());
+}
