@@ -65,7 +65,7 @@ impl<'a> Type<'a> for Hash<'a> {
     fn is_hollow(self) -> bool {
         match self {
             Hash::Packed(bytes) => bytes.is_empty(),
-            Hash::Table(table, _) => table.fields.len() == 0,
+            Hash::Table(table, _) => table.fields.is_empty(),
         }
     }
 
