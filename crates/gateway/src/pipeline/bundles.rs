@@ -141,6 +141,21 @@ impl Pipeline {
         is_possible.then_some(Bundle { members: gathered.members, shares })
     }
 
+    /// Whether this is a booking in several shards, which would go as parts if nothing were in flight.
+    pub(super) fn could_book_as_parts(&self, now: Duration, number: u64, shards: &Shards) -> bool {
+        let command = self.queue.at(number);
+        let owners = || {
+            let slots = command.plan().crossing.iter().flat_map(|it| it.slots());
+            slots.map(|it| shards.map().owner(it))
+        };
+        self.parallel.may_try(now, number)
+            && !self.convoys.has(number)
+            && self.may_bundle()
+            && owners().min() != owners().max()
+            && owners().all(|it| awaited_lists(it, shards).is_some())
+            && request_of(command).is_some_and(|it| matches!(it.kind, Kind::Booking(_)))
+    }
+
     /// Whether its commands need not be sent or refused one by one. A strict pipeline must end at a refusal, behind which a transaction goes on.
     fn may_bundle(&self) -> bool {
         !self.is_strict()

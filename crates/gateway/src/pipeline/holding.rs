@@ -42,6 +42,8 @@ pub struct Crossings {
     sent_end: u64,
     /// One past the last command of another kind that was sent.
     others_end: u64,
+    /// One past the last that has asked any shard for holds.
+    held_end: u64,
     /// All below this one have taken their holds.
     next: u64,
     /// The size of those among them that have not been sent.
@@ -137,12 +139,23 @@ impl Pipeline {
             self.hold_again_from(cursor, shards);
         }
         let next = self.next_to_hold(now, shards).filter(|&it| {
-            !self.awaits_upload(it, shards) && self.await_holders(now, it, shards).is_ok()
+            !self.awaits_upload(it, shards)
+                && self.await_holders(now, it, shards).is_ok()
+                && !self.awaits_bundle(now, it, shards)
         });
         if let Some(number) = next.filter(|&it| !self.send_parts(now, it, shards)) {
             self.begin_attempt(now, number, shards);
         }
         next.is_some() && self.parallel.crowded_shard.is_none()
+    }
+
+    /// Whether a booking waits for requests that lie in one shard, to go as parts after them. Holds would take as long,
+    /// and cost the queue's shard much more.
+    fn awaits_bundle(&self, now: Duration, number: u64, shards: &Shards) -> bool {
+        let head = self.queue.head();
+        self.crossings.held_end <= head
+            && !self.crossings.are_idle(head)
+            && self.could_book_as_parts(now, number, shards)
     }
 
     /// Whether a request whose anchor has just been chosen must be uploaded before it takes holds.
@@ -311,7 +324,9 @@ impl Pipeline {
                 Write { keys, payer: self.policy.payer, ..Write::keyless(ticket, &hold.op) },
             );
         }
+        let held_end = if crossing.holds().is_empty() { 0 } else { number + 1 };
         self.crossings.ahead_bytes += crossing.bytes();
+        self.crossings.held_end = self.crossings.held_end.max(held_end);
         self.crossings.next = number + 1;
         self.go_on(now, number, progress, shards);
     }

@@ -268,6 +268,28 @@ fn many_enqueues_in_a_pipeline_take_two_commits_and_many_bookings_one() {
 
 /// A node's first windows have room for a twentieth of these jobs.
 #[test]
+fn bookings_that_come_one_by_one_behind_one_in_the_queues_shard_take_no_holds() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    let commands = scene.spread(Enqueue::Pipeline, 3..9);
+    scene.timed(scene.producer, &commands);
+    scene.script.wait(3000);
+    let (bookings, worker) = (scene.bookings(3..9), scene.worker);
+    for booking in bookings.chunks(4) {
+        scene.script.send_raw(worker, booking);
+        scene.script.wait(2);
+    }
+    let has_decided = std::cell::Cell::new(false);
+    let is_over = |world: &World| {
+        let decides = world.replicas().any(|it| it.1.stats().holds.decisions > 0);
+        has_decided.set(has_decided.get() || decides);
+        world.unanswered(worker) == 0
+    };
+    assert!(scene.script.run_until(3 * scene.commit, is_over).unwrap() && !has_decided.get());
+    scene.script.hear(worker, bookings.len());
+    assert_eq!(scene.states(3..9), ["booked"; 6]);
+}
+
+#[test]
 fn bundles_wait_for_room_and_do_not_go_by_holds() {
     let mut scene = Scene::new(Enqueue::Pipeline);
     let lines = Vec::from_iter((0..200).map(|_| scene.script.connect_raw(scene.nodes[0])));
