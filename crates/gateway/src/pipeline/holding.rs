@@ -277,7 +277,7 @@ impl Pipeline {
             if shards.would_bounce(now, slot, Some(Time::ZERO)) || shards.brake_on(slot) == Some(0)
             {
                 return Err(Wait::Move);
-            } else if !shards.get(shard).is_ready() {
+            } else if !self.may_enter(number, shard, shards) {
                 return Err(Wait::Shard(shard));
             }
         }
@@ -315,13 +315,14 @@ impl Pipeline {
             )
         });
         let crossing = self.crossing(number).expect("it was just begun");
+        let (payer, is_pop) = (self.policy.payer, self.goes_as_pop(number));
         for (part, hold) in (0..).zip(crossing.holds()) {
             let ticket = self.ticket(number, Purpose::Hold { attempt: crossing.attempts, part });
             let keys = &hold.fingerprints();
             shards.write(
                 now,
                 hold.shard,
-                Write { keys, payer: self.policy.payer, ..Write::keyless(ticket, &hold.op) },
+                Write { keys, payer, is_pop, ..Write::keyless(ticket, &hold.op) },
             );
         }
         let held_end = if crossing.holds().is_empty() { 0 } else { number + 1 };

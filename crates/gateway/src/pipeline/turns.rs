@@ -83,6 +83,14 @@ impl Pipeline {
         matches!(wait, Wait::Shard(shard) if !self.turns.has(shard))
     }
 
+    /// Whether the shard takes a hold or a part of this command now. Were it to need more room than its line is served
+    /// for, all in that line would be served in vain, again and again.
+    #[inline]
+    pub(super) fn may_enter(&self, number: u64, shard: ShardId, shards: &Shards) -> bool {
+        let (is_pop, has_turn) = (self.goes_as_pop(number), self.turns.has(shard));
+        shards.get(shard).is_free() && shards.get(shard).has_room_for(is_pop, has_turn)
+    }
+
     /// The first shard that keeps the command out of the log. `is_open` says which can be asked at all.
     #[inline]
     pub(super) fn busy_shard(

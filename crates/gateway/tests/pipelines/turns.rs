@@ -107,6 +107,23 @@ fn nor_until_its_library_would_time_it_out() {
     assert_eq!(replies, [[":1"; 4], ["-TRYAGAIN"; 4]].concat());
 }
 
+/// Its library leaves it 2 s in all. It used to be sent with 700 ms of those left, and got `UNKNOWN`.
+#[test]
+fn a_write_whose_turn_comes_too_late_for_a_slow_commit_is_refused() {
+    let mut rig = Rig::without_uploads();
+    let [first, second, last] = [(); 3].map(|()| rig.client());
+    rig.send(last, "CLIENT SETINFO lib-name go-redis\r\n");
+    assert_eq!(rig.wait(last, 1), ["+OK"]);
+    [first, second].into_iter().for_each(|it| rig.send(it, &large_append("a")));
+    rig.wait(last, 500);
+    rig.send(last, &large_append("b"));
+    for (seq, time) in [(1, 400), (2, 900)] {
+        rig.wait(last, time);
+        rig.count(NEAR[0], seq);
+    }
+    assert_eq!(rig.wait(last, 1500), ["-TRYAGAIN"]);
+}
+
 #[test]
 fn a_small_write_does_not_wait_for_a_whole_line_of_large_ones() {
     let mut rig = Rig::without_uploads();
@@ -134,6 +151,9 @@ fn a_booking_passes_a_line_of_pushes() {
     let worker = rig.client();
     rig.send(worker, &format!("WB.DONE {FIRST} 101\r\n"));
     assert_eq!(rig.requests(), [(NEAR[0], "write")]);
+    let other = rig.client();
+    rig.send(other, &format!("MULTI\r\nINCR {SECOND}\r\nWB.DONE {FIRST} 102\r\nEXEC\r\n"));
+    assert!(!rig.requests().is_empty(), "one across shards waits");
 }
 
 #[test]
