@@ -36,12 +36,13 @@ impl Deadlines {
             return;
         }
         if let Some(old) = old {
-            self.by_key.remove(key);
             self.earliest_first.remove(&(old, key.clone()));
         }
         if let Some(date) = date {
             self.by_key.insert(key.clone(), date);
             self.earliest_first.insert((date, key.clone()));
+        } else {
+            self.by_key.remove(key);
         }
     }
 

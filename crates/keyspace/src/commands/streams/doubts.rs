@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::keyspace::Keyspace;
 use crate::meter::Meter;
 use crate::tombstones::Tombstone;
-use crate::value::StreamId;
+use crate::value::{ConsumerGroup, StreamId};
 
 /// No lease or delay is nearly as long, so the postponed jobs stand at the end of their line, in the order of their own dates.
 const POSTPONEMENT: u64 = 10 * BLOCK_MILLIS_MAX;
@@ -78,9 +78,13 @@ impl Keyspace {
         db.charge_request(
             runs * stream.deletion_cost(db.prices()) + ids.len() * db.prices().lookup(),
         );
-        let redate = |since: u64| match change {
-            JobEdit::Postpone => since.saturating_add(POSTPONEMENT),
-            _ => since.checked_sub(POSTPONEMENT).unwrap_or(since),
+        let redate_all = |group: &mut ConsumerGroup| {
+            let redate = |since: u64| match change {
+                JobEdit::Postpone => since.saturating_add(POSTPONEMENT),
+                _ => since.checked_sub(POSTPONEMENT).unwrap_or(since),
+            };
+            ids.iter().for_each(|&id| group.redate(id, redate));
+            Ok(())
         };
         _ = match change {
             _ if ids.is_empty() => Ok(()),
@@ -89,10 +93,11 @@ impl Keyspace {
                 stream.edit_group(LEASES, |group| ids.iter().for_each(|&id| _ = group.forget(id)));
                 Ok(())
             }),
-            _ => groups::edit(db, place, LEASES, |group| {
-                ids.iter().for_each(|&id| group.redate(id, redate));
-                Ok(())
+            // No waiter is ready any sooner for that, so its group's lines need no look.
+            JobEdit::Postpone => edit(db, place, |stream| {
+                stream.edit_group(LEASES, redate_all).expect("it was found")
             }),
+            JobEdit::Resume => groups::edit(db, place, LEASES, redate_all),
         };
     }
 
