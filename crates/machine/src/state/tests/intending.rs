@@ -1,7 +1,7 @@
 //! The parts of requests that commit in all their slots at once.
 
 use cluster::{SlotSet, slot_of};
-use wire::holds::{Attempt, AttemptId, Decide, Hold, Step, Terms, Wanted};
+use wire::holds::{Attempt, AttemptId, Decide, Hold, Seniority, Step, Terms, Wanted};
 use wire::intents::{Pact, Part, PartId, Promise, Role, Ruling, Settle};
 
 use super::*;
@@ -328,6 +328,25 @@ fn a_booking_that_waits_for_its_hash_sends_no_other_booking_by_holds() {
         assert_eq!(outcome(rig, op), Outcome::Deferred, "{route}");
         assert_eq!(outcome(rig, part(2, QUEUE, multi([&other[..]]))), Outcome::Replied, "{route}");
     }
+}
+
+/// The booking's place in the shard of its hash keeps the flush waiting there, so each would wait for the other.
+#[test]
+fn a_flush_gives_up_its_turn_for_an_older_booking_that_it_has_turned_away() {
+    let rig = &mut Rig::new();
+    lease(rig);
+    let seniority = Seniority { born: rig.time, ..Seniority::default() };
+    let (attempt, keys) = (
+        Attempt { seniority, ..Attempt::default() },
+        vec![Wanted { key: "{q}taken".into(), need: 0 }],
+    );
+    let ask = Hold { attempt, keys, only_asks: true, is_measured: true, ..Hold::default() };
+    let [ask, bar] =
+        [Step::Hold(ask), Step::Bar(rig.time + SECOND)].map(|it| Op::Across(it.into()));
+    assert_eq!(outcome(rig, bar.clone()), Outcome::Replied);
+    assert_ne!(outcome(rig, ask.clone()), Outcome::Replied);
+    assert_ne!(outcome(rig, bar), Outcome::Replied);
+    assert_eq!(outcome(rig, ask), Outcome::Replied);
 }
 
 #[test]
