@@ -8,20 +8,21 @@
 
 **Fix.** From level 4 a shard keeps the least time that its next script may see, which is a microsecond after the last one's. Adding a call's place in its envelope would not do, since the next envelope can be fewer microseconds later than this one has scripts.
 
-**Cost.** One number in the checkpoint. `TIME` can be ahead of the stamp by a microsecond for each script of a burst.
+**Cost.** One number in the checkpoint. `TIME` can be ahead of the stamp by a microsecond for each script of a burst. Scripts that change nothing are reads at any replica, and may still share a time. To order them would cost each a commit.
 
-**Test.** `each_logged_script_sees_a_later_time_than_the_last`.
+**Test.** `each_logged_script_sees_a_later_time_than_the_last`. `known_bug_scripts_that_change_nothing_share_their_time` shows what is left.
 
 ## Scripts that are reads
 
-A script that changes nothing is a read, and the reads of one turn share their order time. So a whole pipeline of them saw one `TIME`. Redis 7.0 and 8.8 and Valkey 9.1 each gave 100,000 different times to as many such calls.
+The reads of one turn share their order time, so a whole pipeline of such scripts can see one `TIME`. Redis 7.0 and 8.8 and Valkey 9.1 each gave 100,000 different times to as many such calls.
 
-Each replica now keeps the least time that its next such script may see, outside the replicated state. A script takes over a microsecond, so these times stay behind the clock, and no later request sees an earlier one.
-That costs one atomic number. The test is `so_does_each_script_that_one_replica_runs_as_a_read`.
+**[An attempt](../trials/own-time-for-reads.patch) failed.** Each replica gave every such script a microsecond more than the last. But a pipeline's reads do not run in their order, since one may wait for a write to its key.
+An independent test then saw `TIME` go backward on one connection, in 155 of 62,407 scripts, and in none of 68,314 without the change. That is worse than a shared time, so it was taken out.
 
-Two replicas can still give out the same microsecond, as two replicas of Redis can.
+**Under heavy load `TIME` can go backward without it too.** That test saw it in 3 of 136,000 pipelined scripts, and in 19 of 106,000 with slow links inside the region. The cause was read, and not traced.
+An answer says from when to when its keys held, and a gateway repeats one that is outdated. That span ignores `TIME`. An answer that used it would have to hold only at that time, and its repeats would have to converge. This has no test yet.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
 | A script that calls `TIME` goes through the log | A rate limiter's refusals would each take a commit, just when it is flooded. `EVAL_RO` must work on a node that is cut off |
-| Each replica has its own microseconds, as every fifth | A burst would then run ahead of the clock, and the next request could see an earlier time. Shards would still share theirs |
+| Each replica has its own microseconds, as every fifth | It has the fault of the attempt, and a burst would run ahead of the clock |
