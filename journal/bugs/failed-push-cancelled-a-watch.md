@@ -11,7 +11,7 @@ So does the hold of a transaction across shards.
 
 To take the tombstone back at an abort would spare the usual push any work. But a real write of the same envelope has the same stamp, and would be taken back with it. A missed change is worse than a needless nil.
 
-**Cost.** Each such push makes two more look-ups and two more edits among its slot's tombstones. An `EXEC` that watches an absent key in the slot of a queue with jobs in doubt looks through those.
+**Cost.** Each such push makes two more look-ups and two more edits among its slot's tombstones. In a development build, `hot_path fleet` went from 21.39 to 21.53 billion instructions, or 0.7% more. An `EXEC` that watches an absent key in the slot of a queue with jobs in doubt looks through those.
 
 **What stays.** The stream of leases does change, since the aborted push has used up a token, and `XINFO STREAM` shows that. A booking that fails also writes to it. Either cancels a `WATCH` of the stream.
 
