@@ -273,7 +273,9 @@ fn bookings_that_come_one_by_one_behind_one_in_the_queues_shard_take_no_holds() 
     let commands = scene.spread(Enqueue::Pipeline, 3..9);
     scene.timed(scene.producer, &commands);
     scene.script.wait(3000);
-    let (bookings, worker) = (scene.bookings(3..9), scene.worker);
+    let (mut bookings, worker) = (scene.bookings(3..9), scene.worker);
+    // This key is in the queue's shard, but not in its slot.
+    bookings[2] = "HSET {b}job state booked".into();
     for booking in bookings.chunks(4) {
         scene.script.send_raw(worker, booking);
         scene.script.wait(2);
@@ -286,7 +288,26 @@ fn bookings_that_come_one_by_one_behind_one_in_the_queues_shard_take_no_holds() 
     };
     assert!(scene.script.run_until(3 * scene.commit, is_over).unwrap() && !has_decided.get());
     scene.script.hear(worker, bookings.len());
-    assert_eq!(scene.states(3..9), ["booked"; 6]);
+    assert_eq!(scene.states(4..9), ["booked"; 5]);
+}
+
+#[test]
+fn verdicts_reach_the_queues_shard_in_the_batches_of_the_workers_next_requests() {
+    let mut scene = Scene::new(Enqueue::Pipeline);
+    scene.await_job();
+    scene.script.begin_counting();
+    let (enqueue, worker) = (scene.enqueue(Enqueue::Pipeline, 1), scene.worker);
+    scene.script.send_raw(scene.producer, &enqueue);
+    let token = scene.token();
+    scene.script.wait(5);
+    scene.timed(worker, &scene.booking(1, &token));
+    scene.script.wait(5);
+    scene.await_job();
+    let counts = scene.script.end_counting();
+    // The booking's two parts, the verdict for its hash, and the next take.
+    assert_eq!(counts.by_kind(|it| it == scene.nodes[1])["Submit"].messages, 4);
+    scene.script.wait(2000);
+    assert!(is_clean(&scene.script));
 }
 
 #[test]
