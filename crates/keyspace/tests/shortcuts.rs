@@ -64,3 +64,28 @@ fn a_reply_that_is_written_directly_is_the_same() {
         assert!(written.contains(name), "{name}");
     }
 }
+
+/// Gateways give one answer to several reads of any other command.
+#[test]
+fn only_reads_whose_rows_say_so_draw() {
+    let (mut generator, mut keyspace) = (Generator::new(0, "", true), Keyspace::new(0..16384));
+    let mut drawing = BTreeSet::new();
+    for step in 1..200_000 {
+        let ((command, args), time) = (generator.command(), Time::from_nanos(step * 100_000));
+        if command.access == Access::Write {
+            let context =
+                &mut Context { meter: Meter::at(Level::OF_THIS_BUILD), ..Context::default() };
+            keyspace.execute(command, &args, time, context);
+            continue;
+        }
+        let [first, second] = [1, 2].map(|salt: u64| {
+            let meter = Meter::at(Level::OF_THIS_BUILD);
+            keyspace.read_metered(Database::ZERO, command, &args, time, salt, &meter).reply
+        });
+        if first != second {
+            assert!(command.draws, "{args:?}");
+            drawing.insert(command.name);
+        }
+    }
+    assert!(drawing.len() >= 3, "{drawing:?}");
+}

@@ -60,6 +60,7 @@ pub(super) const fn row(
         has_subcommands: false,
         spans_databases: false,
         claims: false,
+        draws: false,
         pushes: None,
         hands_out: false,
         idle: None,
@@ -138,6 +139,10 @@ impl Command {
 
     pub(super) const fn spans_databases(self) -> Self {
         Command { spans_databases: true, ..self }
+    }
+
+    pub(super) const fn draws(self) -> Self {
+        Command { draws: true, ..self }
     }
 
     pub(super) const fn claims(self) -> Self {
