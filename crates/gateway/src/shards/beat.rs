@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::spacing::{GAP_MAX, PACKETS_PER_TRIP, gap_for_queues};
+use super::spacing::gap_for_queues;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// Fewer reads in a beat would share too little for their wait.
@@ -51,16 +51,12 @@ impl Beat {
         let if_worth = |length: Duration, count: u64, least: f64| {
             (count as f64 * length.div_duration_f64(now - then) >= least).then_some(length)
         };
-        // They would wait this long for their question anyway.
-        let free = if_worth(
-            GAP_MAX.min(self.trip / PACKETS_PER_TRIP),
-            counts.reads - before.reads,
-            READS_MIN,
-        );
         let queues = gap_for_queues(self.trip, least);
+        // Reads of this node's own replica share only their replies' packets.
+        let own = if_worth(queues / 8, counts.reads - before.reads, READS_MIN);
         let to_share = READS_MIN.max(neighbours as f64 / 2.0);
         let shared = if_worth(queues, counts.forwarded - before.forwarded, to_share);
-        self.length = free.max(shared).unwrap_or_default();
+        self.length = own.max(shared).unwrap_or_default();
     }
 
     pub fn length(&self) -> Duration {
@@ -92,7 +88,7 @@ mod tests {
     #[test]
     fn forwarded_reads_gather_for_as_long_as_packets_queue() {
         assert_eq!([4, 20, 900].map(|it| beat(7000, true, Some(it))), [0, 32, 60]);
-        assert_eq!(beat(7000, false, Some(20)), 5);
+        assert_eq!(beat(7000, false, Some(20)), 4);
     }
 
     #[test]

@@ -11,8 +11,8 @@ use crate::config::Rule;
 /// An answer that takes no longer than this has met no queue to speak of.
 pub const PROMPT: Duration = Duration::from_millis(2);
 /// A message then waits for an eighth of a trip on average.
-pub const PACKETS_PER_TRIP: u32 = 4;
-pub const GAP_MAX: Duration = Duration::from_millis(25);
+const PACKETS_PER_TRIP: u32 = 4;
+const GAP_MAX: Duration = Duration::from_millis(25);
 const GAP_FOR_QUEUES_MAX: Duration = Duration::from_millis(60);
 
 /// The time between two packets of reads, where a `trip` would take the `least` time but for queues. Waiting here is better

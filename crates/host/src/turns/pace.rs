@@ -1,7 +1,7 @@
 //! How long a thread rests between its rounds of turns, and what it puts off while its machine is full.
 //!
-//! A round costs much the same for one message as for twenty, and mostly for waking up. So a node rests for a part of the trip to
-//! its neighbours, where that is slow. Every command waits for such a trip anyway, and it is longest while machines are short of CPU.
+//! A round costs much the same for one message as for twenty, and mostly for waking up. So a thread rests while it has to wait for
+//! its core, if trips to the node's neighbours are slow too. Where they are quick, a rest would be most of a read's time.
 //!
 //! A node that shares a core always rests. Each rest ends a little late, by the time that the thread waits for a core. The
 //! longer that is, the more work the node does at once: reads gather, rests grow, and so do the ticks of its shards. That costs
@@ -13,10 +13,11 @@ use crate::Settings;
 
 /// Reads gather for about this many times the wait for a core. The higher it is, the shorter that wait stays.
 const GAIN: u32 = 100;
-/// A node on a slow network has about so many rounds in the time of a trip.
-const ROUNDS_PER_TRIP: u32 = 4;
-/// A commit waits for some ten rounds, and for half of each one's rest.
-const REST_FOR_TRIP_MAX: Duration = Duration::from_millis(2);
+/// A thread that waits for its core for no more than this share of the time that it works has enough CPU.
+const USUAL_SHORTAGE: f64 = 0.25;
+/// Its rest grows by this for each further share, up to the second. That costs a commit about 15 ms, with the longer tick.
+const REST_FOR_SHORTAGE: Duration = Duration::from_millis(5);
+const REST_FOR_SHORTAGE_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Default)]
 pub struct Pace {
@@ -30,6 +31,8 @@ pub struct Pace {
     core_wait: Duration,
     /// See [`super::Wish::trip`].
     pub(super) trip: Duration,
+    /// How long it has lately waited for its core, against how long it has worked.
+    shortage: f64,
 }
 
 /// What a thread tells its parts before each turn.
@@ -60,6 +63,12 @@ impl Pace {
         self.core_wait = (self.core_wait * 15 + overslept.min(self.interval * 2)) / 16;
     }
 
+    pub(super) fn note_cores(&mut self, worked: Duration, waited: Duration) {
+        if !worked.is_zero() {
+            self.shortage = (self.shortage * 3.0 + waited.div_duration_f64(worked).min(2.0)) / 4.0;
+        }
+    }
+
     /// A thread that has only one part is busy. It then holds up many other nodes, and so rests less.
     pub(super) fn circumstances(&self, is_busy: bool, is_idle: bool) -> Circumstances {
         let Pace { interval, idle_interval, core_wait, .. } = *self;
@@ -69,9 +78,11 @@ impl Pace {
             (false, true) => interval / 8,
             (false, false) => (interval + strain / 8).min(interval * 2).min(idle_interval),
         };
-        let for_trip = (self.trip / ROUNDS_PER_TRIP).min(REST_FOR_TRIP_MAX);
-        let is_starved = strain > interval * 4 || for_trip == REST_FOR_TRIP_MAX.max(interval);
-        let rest = rest.max(if is_busy { for_trip / 2 } else { for_trip });
+        let wanted = REST_FOR_SHORTAGE.mul_f64((self.shortage - USUAL_SHORTAGE).max(0.0));
+        let for_shortage = wanted.min(REST_FOR_SHORTAGE_MAX).min(self.trip / 2);
+        let is_starved =
+            strain > interval * 4 || for_shortage == REST_FOR_SHORTAGE_MAX.max(interval);
+        let rest = rest.max(if is_busy { for_shortage / 2 } else { for_shortage });
         Circumstances { is_busy, is_starved, rest, readers_gather: strain }
     }
 }
@@ -100,14 +111,17 @@ mod tests {
     }
 
     #[test]
-    fn a_node_with_its_own_cores_rests_only_for_a_part_of_a_slow_trip() {
-        let after = |(trip, is_busy)| {
-            let pace = Pace { trip: Duration::from_millis(trip), ..Pace::default() };
+    fn a_node_with_its_own_cores_rests_only_while_it_waits_for_them_and_trips_are_slow() {
+        let after = |(trip, waited, is_busy)| {
+            let mut pace = Pace { trip: Duration::from_millis(trip), ..Pace::default() };
+            let [worked, waited] = [100, waited].map(Duration::from_millis);
+            (0..99).for_each(|_| pace.note_cores(worked, waited));
             let it = pace.circumstances(is_busy, false);
-            (it.rest.as_micros(), it.is_starved)
+            ((it.rest.as_micros() + 50) / 100, it.is_starved)
         };
-        let rests = [(0, false), (4, false), (90, false), (90, true)].map(after);
-        assert_eq!(rests, [(0, false), (1000, false), (2000, true), (1000, true)]);
+        assert_eq!([(0, 300, false), (9, 10, false)].map(after), [(0, false); 2]);
+        let rests = [(9, 45, false), (3, 300, false), (9, 300, false), (9, 300, true)].map(after);
+        assert_eq!(rests, [(10, false), (15, false), (20, true), (10, true)]);
     }
 
     #[test]

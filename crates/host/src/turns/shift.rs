@@ -83,6 +83,11 @@ impl Shift {
         self.pace.trip = trip;
     }
 
+    /// Says for how long the thread has `worked`, and `waited` for a core, in about the last tenth of a second.
+    pub fn note_cores(&mut self, worked: Duration, waited: Duration) {
+        self.pace.note_cores(worked, waited);
+    }
+
     pub fn end_turn(&mut self, part: usize, wish: Wish) {
         self.posts[part].wish = wish;
     }

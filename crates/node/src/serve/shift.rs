@@ -12,6 +12,8 @@ use std::time::Duration;
 use super::part::Part;
 use crate::clock::Clock;
 
+const LOOK_AT_CORES_EVERY: Duration = Duration::from_millis(100);
+
 pub struct Shift<'a> {
     clock: Clock,
     shift: turns::Shift,
@@ -47,7 +49,7 @@ impl<'a> Shift<'a> {
         is_mine: impl Fn() -> bool,
         mut is_done: impl FnMut(Duration) -> bool,
     ) -> Result<ControlFlow<()>> {
-        let mut now = Duration::ZERO;
+        let (mut now, mut looked) = (Duration::ZERO, (Duration::ZERO, core_times()));
         while is_mine() {
             let clock = || {
                 now = self.clock.mono();
@@ -65,6 +67,12 @@ impl<'a> Shift<'a> {
                 Step::EndOfRound(_) => {
                     let trip = self.company.iter().map(|it| it.trip()).max();
                     self.shift.set_trip(trip.unwrap_or_default());
+                    if trip > Some(Duration::ZERO) && now >= looked.0 + LOOK_AT_CORES_EVERY {
+                        let (_, before) = std::mem::replace(&mut looked, (now, core_times()));
+                        let [worked, waited] =
+                            [0, 1].map(|it| looked.1[it].saturating_sub(before[it]));
+                        self.shift.note_cores(worked, waited);
+                    }
                 }
             }
         }
@@ -96,6 +104,13 @@ impl<'a> Shift<'a> {
             }
         }
     }
+}
+
+/// For how long this thread has run, and has waited for a core. Both are zero unless the system tells.
+fn core_times() -> [Duration; 2] {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let mut nanos = text.split(' ').map_while(|it| it.parse().ok());
+    [(); 2].map(|()| Duration::from_nanos(nanos.next().unwrap_or_default()))
 }
 
 fn registries(part: &Part, watch: Watch) -> impl Iterator<Item = &Registry> {
