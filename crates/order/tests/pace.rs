@@ -130,6 +130,21 @@ fn a_replica_that_applies_too_slowly_knows_it_until_it_has_made_that_up() {
 }
 
 #[test]
+fn so_does_one_whose_shorter_lag_lasts_but_not_one_that_has_only_stalled() {
+    for (applies_after, is_left_behind) in [(1, true), (3, false)] {
+        let mut shard = Shard::start(10);
+        shard.slow_applies = 0;
+        shard.run(300);
+        shard.slow_applies = applies_after;
+        let mut step = |_| {
+            shard.step();
+            shard.replicas[SLOW].is_left_behind()
+        };
+        assert_eq!((0..1000).any(&mut step), is_left_behind);
+    }
+}
+
+#[test]
 fn no_replica_is_left_behind_in_a_shard_that_stands_still() {
     let mut shard = Shard::start(10);
     shard.replicas.iter_mut().for_each(|order| order.limit_log(NO_ROOM));

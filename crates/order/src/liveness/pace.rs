@@ -26,6 +26,10 @@ const PACE_SLACK: Duration = Duration::from_millis(30);
 const OUTRUN_BY: Duration = Duration::from_millis(500);
 /// A replica that has caught up counts as such until it is this far behind.
 const FALLEN_BEHIND: Duration = Duration::from_secs(3);
+/// A replica that has commits to apply is also left behind once a peer has applied this much more for so long. A detour
+/// costs less than that, and what a stall or a failover has left to apply takes less time.
+const LAGS_FROM: Duration = Duration::from_millis(150);
+const LAGS_FOR: Duration = Duration::from_millis(300);
 /// A replica that is left behind remains so while a peer has applied this much more.
 const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 
@@ -33,16 +37,21 @@ const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 pub(crate) struct Pace {
     has_caught_up: bool,
     is_left_behind: bool,
+    lags_since: Option<Duration>,
 }
 
 impl Pace {
     pub fn review(&mut self, view: &View, repair: &Repair) {
         let is_still_close = || apply_lag(view) < FALLEN_BEHIND && !repair.is_stranded();
         self.has_caught_up = is_current(view, repair) || (self.has_caught_up && is_still_close());
-        let allowed = if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
-        let reach = view.core.applied_time() + allowed;
         let furthest = view.config.others().map(|peer| view.gossip[peer].applied).max();
-        self.is_left_behind = furthest.is_some_and(|it| it + inbound_delay(view) > reach);
+        let lag = furthest.map(|it| (it + inbound_delay(view)).since(view.core.applied_time()));
+        let (now, lag) = (view.now.mono, lag.unwrap_or_default());
+        // Where full links cause so short a lag, a detour would only fill them more.
+        let lags = lag > LAGS_FROM && view.core.has_commit();
+        self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
+        self.is_left_behind = self.lags_since.is_some_and(|since| now >= since + LAGS_FOR)
+            || lag > if self.is_left_behind { LEFT_BEHIND_UNTIL } else { LEFT_BEHIND_FROM };
     }
 
     pub fn has_caught_up(&self) -> bool {
