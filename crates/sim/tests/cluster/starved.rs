@@ -24,3 +24,13 @@ fn a_node_that_runs_for_a_tenth_of_the_time_refuses_no_pop() {
         play("--shards 3 --pops --rate 2000 --workers 200 --fits 3:410-490:90 --duration 5");
     assert_eq!(findings.errors, [].into());
 }
+
+/// Both commits go through another region, and so does the read of a hash in the queue's shard.
+#[test]
+#[should_panic(expected = "its region's jobs take")]
+fn known_bug_jobs_take_under_600_ms_in_the_region_of_a_dead_replica() {
+    let findings = play("--shards 3 --rate 200 --workers 200 --dead 3 --elsewhere --duration 4");
+    assert_eq!(findings.errors, [].into());
+    let slowest = findings.worst(Phase::WholeJob, 99);
+    assert!(slowest < millis(600), "its region's jobs take {slowest:?}");
+}
