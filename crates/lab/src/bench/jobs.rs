@@ -159,6 +159,13 @@ impl Account {
 }
 
 impl Remains {
+    /// The jobs that were seen at two stages of their way, by reads at different moments.
+    pub fn in_two_places(&self) -> u64 {
+        let booked = self.booked.clone().unwrap_or_default().0;
+        let (listed, leased) = (&self.listed.0, &self.in_progress.0);
+        (&booked & leased | listed & (booked | leased)).len()
+    }
+
     /// Adds what another generator of the run has read.
     pub fn add(&mut self, other: Remains) {
         self.listed.0 |= other.listed.0;

@@ -48,14 +48,11 @@ pub(super) fn read(
         });
         match outcome {
             Ok(()) => {
-                // A booking that was still on its way can fall between the reads of the leases and of the bookings.
-                // A job that is really booked and leased can only become one that is booked twice, so asking again hides none.
+                // A take or a booking that was still on its way can fall between the reads of the list, the leases and the bookings.
+                // No worker is left, so a job that is really in two places stays so, and asking again hides none.
                 let account = (setting.plan.part.count == 1).then_some(account);
                 let is_whole = account.map(|it| it.judge(&remains)).is_none_or(|verdict| {
-                    let racing = remains
-                        .booked
-                        .as_ref()
-                        .map_or(0, |it| it.0.intersection_len(&remains.in_progress.0));
+                    let racing = remains.in_two_places();
                     verdict.lost == 0 && (racing == 0 || verdict.duplicated > racing)
                 });
                 if is_whole || is_late || remains.unclaimed.is_none() {

@@ -1,0 +1,12 @@
+# The benchmark saw a moving job twice
+
+**Found by** an independent test of the limits, and traced by one of the jobs.
+
+**How it showed.** One overloaded run of `waybill bench whole-job --drain 1` ended with 111 jobs "duplicated". With `--drain 0`, two runs of six did.
+
+**Cause.** The judge reads the list, the leases and the bookings one after the other, while takes of the connections that it has just closed still commit. It asked again about a job that was booked and leased, but not about one that was listed and leased.
+In those runs no job was taken, booked or listed twice, and 34 reads of the list and its leases in one `MULTI` had no job in both.
+
+**Fix.** It asks again, for up to 20 s, while all the duplicates are jobs that it saw at two stages. One that is really there twice stays, and is counted.
+
+**Test.** None but that load.
