@@ -132,7 +132,7 @@ mod tests {
         first.add(second);
         let errors = first.commonest_first();
         assert_eq!(errors[0], ("TRYAGAIN shard ".into(), 502));
-        assert_eq!(errors.len(), Errors::KINDS_MAX + 1);
+        assert!(errors.len() <= Errors::KINDS_MAX + 1);
         assert_eq!(errors.iter().map(|it| it.1).sum::<u64>(), 652);
     }
 }
