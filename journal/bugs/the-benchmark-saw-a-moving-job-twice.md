@@ -7,6 +7,6 @@
 **Cause.** The judge reads the list, the leases and the bookings one after the other, while takes of the connections that it has just closed still commit. It asked again about a job that was booked and leased, but not about one that was listed and leased.
 In those runs no job was taken, booked or listed twice, and 34 reads of the list and its leases in one `MULTI` had no job in both.
 
-**Fix.** It asks again, for up to 20 s, while all the duplicates are jobs that it saw at two stages. One that is really there twice stays, and is counted.
+**Fix.** It asks again, for up to 20 s, while all the duplicates are jobs that it saw at two stages. One that is really there twice stays, and is counted. A second reader saw that a late take could turn it into two leases, so those now count too.
 
 **Test.** None but that load.

@@ -114,7 +114,11 @@ fn read_queues(client: &mut Pipeline, setting: &Setting, remains: &mut Remains) 
         if setting.taking_of(&list) == Taking::Booking {
             read_bookings(client, &list, remains)?;
         }
-        remains.in_progress.0.extend(taken.into_iter().flatten());
+        for id in taken.into_iter().flatten() {
+            if !remains.in_progress.0.insert(id) {
+                remains.listed_again.0.insert(id);
+            }
+        }
         if let Some(items) = read_ledger(client, &list)? {
             let JobSet(unclaimed) = remains.unclaimed.get_or_insert_default();
             unclaimed.extend(items.iter().filter_map(|item| id_of(item, bytes)));
