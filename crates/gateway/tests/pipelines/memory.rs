@@ -53,7 +53,7 @@ fn run(rig: &mut Rig, millis: u64, shards: usize, readers: &[ClientId]) -> usize
             read += bytes;
         }
         let usage = rig.gateway.stats().usage;
-        assert!(usage.output_bytes + usage.held_bytes < 4 * MIB, "{usage:?}");
+        assert!(usage.output_bytes < 4 * MIB && usage.held_bytes < MIB, "{usage:?}");
         rig.now += Duration::from_millis(1);
     }
     read
@@ -77,12 +77,32 @@ fn replies_that_do_not_fit_together_are_read_again_as_others_leave() {
 fn clients_that_do_not_read_are_closed_to_make_room_for_one_that_does() {
     let mut rig = Rig::with_output_of(MIB);
     let stuck = clients_that_send(&mut rig, &format!("GET {FIRST}\r\n"));
-    run(&mut rig, 1000, 2, &[]);
+    run(&mut rig, 10_000, 2, &[]);
     let reader = rig.client();
     rig.send(reader, &format!("GET {FIRST}\r\n"));
     assert_eq!(run(&mut rig, 1500, 2, &[reader]), 100_000);
     let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
     assert!(events.any(|it| it == Event::Abort(stuck[0])));
+}
+
+#[test]
+fn large_replies_leave_room_for_smaller_ones() {
+    let mut rig = Rig::with_output_of(MIB);
+    clients_that_send(&mut rig, &format!("GET {FIRST}\r\n"));
+    run(&mut rig, 50, 2, &[]);
+    let reader = rig.client();
+    rig.send(reader, &format!("GET {SECOND}\r\n"));
+    rig.advance();
+    let (replica, Request::Read(read)) = std::iter::from_fn(|| rig.gateway.poll_request())
+        .find(|it| matches!(it.1, Request::Read(_)))
+        .unwrap()
+    else {
+        unreachable!()
+    };
+    let reply = format!("$19990\r\n{}\r\n", "x".repeat(19_990)).into();
+    let answer = Answer { id: read.id, stamp: Time::ZERO, valid_until: Time::MAX, reply, work: 0 };
+    rig.respond(replica, Response::Answer(answer));
+    assert_eq!(rig.listen(reader, 1).len(), 20_000);
 }
 
 #[test]

@@ -17,8 +17,9 @@ use crate::shards::{Purpose, ShardResult, View};
 const SHARED_OUTPUT_FACTOR: usize = 4;
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 
-/// A client is *stuck* if it has taken less than [`FREE_BYTES`] of its output in this time.
-const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A client is *stuck* if it has taken less than [`FREE_BYTES`] of its output in this time. A full socket takes
+/// more only once a third of its buffer is free, which can be over a megabyte.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// How much of its output a client had taken, when it was first seen to have much left.
 #[derive(Clone, Copy)]
@@ -38,9 +39,11 @@ impl Client {
         (shards, server): (&mut View, &mut Server),
     ) -> Result<(), ShardResult> {
         let held = self.output.len() + self.pipeline.reply_bytes();
-        let is_large =
-            matches!(&result, ShardResult::Answered(it) if held + it.reply.len() > FREE_BYTES);
-        if is_large && self.lacks_room(number, server) && self.pipeline.drop_answer(number, purpose)
+        let bytes = if let ShardResult::Answered(it) = &result { held + it.reply.len() } else { 0 };
+        let is_large = bytes > FREE_BYTES;
+        if is_large
+            && self.lacks_room(number, bytes, server)
+            && self.pipeline.drop_answer(number, purpose, bytes)
         {
             result = ShardResult::Void { time: Time::ZERO };
         }
@@ -53,7 +56,7 @@ impl Client {
         taken
     }
 
-    fn lacks_room(&self, number: u64, server: &Server) -> bool {
+    fn lacks_room(&self, number: u64, bytes: usize, server: &Server) -> bool {
         // One that must wait for an earlier reply counts with the commands, of whose memory it may fill half.
         let (usage, config) = (server.stats.usage, &server.config);
         let is_crowded = match self.pipeline.holds_writes() {
@@ -61,7 +64,7 @@ impl Client {
             false => usage.queued_bytes >= config.max_queued_bytes / 2,
         };
         let must_wait = number > self.pipeline.progress().0;
-        !server.has_room_for_replies() || must_wait && is_crowded
+        !server.has_room_for_reply(bytes) || must_wait && is_crowded
     }
 
     /// Since when it has been stuck, as far as the calls of this have seen.
