@@ -1,6 +1,8 @@
 # Admission by real time
 
-**Built, and not merged**, since the default seeds and most of the simulator's scenes had not been run with it. It is [a patch](trials/admission-by-real-time.patch) on `30900172`, with its tests, its manual
+**Only its measure of real time [has been merged](bugs/searches-of-a-backlog-stopped-their-shard.md)** of the first row. Letting a costly write, or one in flight, wait beyond 1.5 s would weaken a promise.
+
+The trial was not merged at first, since the default seeds and most of the simulator's scenes had not been run with it. It is [a patch](trials/admission-by-real-time.patch) on `30900172`, with its tests, its manual
 and three entries for this journal. After applying it, rewrite level 4's frozen files.
 
 | Problem | What the patch does | Before | With it |
