@@ -53,7 +53,11 @@ fn reads_go_to_another_region_while_a_neighbour_answers_all_of_them_late() {
 
 #[test]
 fn a_witness_that_answers_every_question_late_is_passed_over() {
-    assert!(play("--rate 1000 --late-node 25").reads.percentile(85) < millis(25));
+    // Any witness is shunned for a second when it first becomes late.
+    let usual = "fleet --shards 4 --keys 500 --hop 2500 --hop-jitter 1000 --duration 300";
+    let options = format!("{usual} --warmup 2000 --rate 1000 --late-node 14");
+    let findings = Fleet::parse_from(options.split(' ')).play(|_| {}).unwrap();
+    assert!(findings.reads.percentile(85) < millis(18), "{findings}");
 }
 
 #[test]
