@@ -7,7 +7,7 @@
 **Cause.** Replies that waited in a pipeline had a bound only for each connection. And past the node's bound on output, only a connection with over 1 MiB was closed.
 
 **Fix.** An answer to a read for which the node has no room is dropped as it comes, and read again later, singly. The count is that of all the node's gateways. Clients that take nothing for 10 s are closed to make room.
-The two cases then peaked at 254 and 858 MiB, in one run each, before the reserve below was added.
+The two cases then peaked at 241 and 983 MiB, in one run each.
 
 **What we got wrong.**
 

@@ -17,6 +17,9 @@ use crate::shards::Shards;
 /// each small one waiting for seconds.
 const LARGE_BYTES: usize = 16 << 10;
 
+/// A pop is refused if it waits for long, so a booking that stores more than this stays out of its way.
+const LIGHT_BOOKING_BYTES: usize = 512;
+
 /// Pops and other writes stand in two lines. In each, those that have gone longest without a write are served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
@@ -68,12 +71,15 @@ impl Pipeline {
         self.queue.sent_bytes()
     }
 
-    /// A booking goes as a pop too, since it finishes work where a push adds some.
+    /// A light booking goes as a pop too, since it finishes work where a push adds some.
     ///
     /// A pop behind its own connection's push would gain nothing by passing others, and its reply would be late.
     #[inline]
     pub(super) fn goes_as_pop(&self, number: u64) -> bool {
-        let drains = |it: &Plan| it.takes() || it.change.as_ref().is_some_and(|it| it.is_of_lease);
+        let is_light = |it: &Plan| it.request().is_some_and(|it| it.len() <= LIGHT_BOOKING_BYTES);
+        let drains = |it: &Plan| {
+            it.takes() || it.change.as_ref().is_some_and(|it| it.is_of_lease) && is_light(it)
+        };
         let takes = |number| self.queue.get(number).is_some_and(|it| drains(it.plan()));
         takes(number) && (number == self.queue.head() || takes(number - 1))
     }

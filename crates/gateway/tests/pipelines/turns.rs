@@ -154,6 +154,12 @@ fn a_booking_passes_a_line_of_pushes() {
     let other = rig.client();
     rig.send(other, &format!("MULTI\r\nINCR {SECOND}\r\nWB.DONE {FIRST} 102\r\nEXEC\r\n"));
     assert!(!rig.requests().is_empty(), "one across shards waits");
+    let (heavy, result) = (rig.client(), "x".repeat(8000));
+    rig.send(
+        heavy,
+        &format!("MULTI\r\nSET {{{FIRST}}}r {result}\r\nWB.DONE {FIRST} 103\r\nEXEC\r\n"),
+    );
+    assert_eq!(rig.requests(), [], "a large one takes the pops' room");
 }
 
 #[test]
