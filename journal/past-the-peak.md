@@ -11,7 +11,7 @@ Three shards had five cores, and the generator three others, on a quiet machine.
 | `--rate 100000` | 1,544; 1,611; 1,751 | 2,541; 2,716; 3,002 | 5,259 to 7,455; 1,907 to 2,095 |
 | `--closed --count 10` | 2,823; 3,890; 5,124 | 6,308; 8,466; 10,889 | 6,136 to 11,502; 1,636 to 2,339 |
 
-At 5,000 jobs a second on twenty cores, the job's p99 was 361, 363 and 367 ms before, and 355, 359 and 365 after. No booking was refused, and no job lost or doubled.
+At 5,000 jobs a second on twenty cores, the job's p99 was 361, 363 and 367 ms before, and 355, 359 and 365 after. The builds were from before bookings of over 512 bytes were left out of the pops' room. No booking was refused, and no job lost or doubled.
 
 ## What stands in the way
 

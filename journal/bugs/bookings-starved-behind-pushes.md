@@ -17,3 +17,4 @@ Beside the large writers the job then did 452 a second, in one run. [past-the-pe
 **Tests.** `a_booking_passes_a_line_of_pushes` and `a_small_write_does_not_wait_for_a_whole_line_of_large_ones`. The third cause has none.
 
 **Cost.** Pops share their half of a window with bookings. A second test found that results of 8 kB, on narrow links, then had a third of the takes refused. So only a booking of up to 512 bytes counts as a pop.
+No take is then refused there. A small write still waits 5 s behind such bookings, as it did before, since they are under the 16 KiB of a large write.
