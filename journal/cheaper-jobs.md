@@ -39,6 +39,20 @@ The machine was full, so only the counts are exact. "After" also has two fixes o
 
 The verdicts' saving is counted in the simulator. With 3 to 8 shards on one machine, the packets of the queue's node differed by less than the runs did. A job stays in doubt up to 30 ms longer, which delays a write that needs its whole stream by as much.
 
+## On real processes
+
+Three shards on a quiet 32-core machine, in three runs of 7 s in turn. `81738015` also has changes to windows, admission and turns, so this is not the gain of these changes alone.
+
+| | `c9ae3623` | `81738015` |
+|---|---|---|
+| At 5,000 a second: booked p99 in the worst region, in ms | 371; 364; 357 | 347; 328; 357 |
+| The queue's thread there, in cores | 0.83; 0.83; 0.81 | 0.78; 0.76; 0.75 |
+| Jobs a second, one at a time | 15,300; 15,800; 15,800 | 14,900; 15,700; 15,900 |
+| With `COUNT 10` | 53,900; 59,100; 57,100, with no refusal | 64,300; 63,600; 64,400, the last with 260 refusals |
+
+Six more runs with `COUNT 10` did 63,300 to 68,100. One refused four bookings, since "more is being written to the key's shard than can be committed in time". So 100,000 is missed, and that load is no longer always free of errors.
+Six runs of `38653ff4`, before bookings waited for those ahead, did 61,500 to 70,800. One of those refused 9,800 requests, and in another 90 pushes had no reply by the end. None of these failures was traced.
+
 ## The costs of recent fixes
 
 - **The line by tries** took 40 bytes for each job that were not counted. A job on its first try now has 112 bytes of cells, and any other 152. Each counts for 174, and `keyspace/tests/memory.rs` now has both.
