@@ -232,6 +232,12 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [Why a fleet's reads waited, and its plain address collapsed](slow-regions.md)
 - [Where the time goes on 240 machines](where-the-time-goes.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [The job at full size](the-job-at-full-size.md)
+- [Past the target](past-the-target.md), and [the whole job past its peak](past-the-peak.md)
+- [What a job costs the queue's thread](cheaper-jobs.md)
+- [What a commit waits for on busy machines](slices.md)
+- [Reads at sixty shards](reads-at-sixty-shards.md)
+- [A slow commit is not always a queue](slow-commits.md)
 - [Results of builds before release 0.3](results-before-0.3.md)
 - [Routine work while one shard is down](one-shard-down.md)
 - [A node that is only a gateway](gateway-nodes.md)

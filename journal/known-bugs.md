@@ -11,15 +11,17 @@ Independent tests of 0.2.1 had left 106 scripts, each for a bug or for what a fi
 |---|---|
 | Lettuce's and redis-rs's cluster clients push twice, RQ loses a job at a warm shutdown, and Celery one behind HAProxy | These four scripts have the former set-ups. With [the new ones](library-set-ups.md), `scripts/resends` and `scripts/queues setups` show none of it |
 | [A corrected wall clock moves a date](bugs/wall-clock-moves-a-given-date.md) | Open, with a test |
-| Large writes evict each other. Replies behind a held read, slow readers and a full ledger outgrow the node. Spent jobs stop their queue | Open, with no test yet |
-| Searches of a backlog stop their shard. Workers on many queues fill theirs | Open |
-| `add-shards` takes a joined holder's name. Restored spares take no seats. Replacing every machine locks the tools out. A stuck log pipe keeps a node from exiting | Open, with no test yet |
+| Large writes evict each other. Replies behind a held read and slow readers outgrow the node. Spent jobs stop their queue. `add-shards` takes a joined holder's name. A stuck log pipe keeps a node from exiting | Fixed since |
+| Searches of a backlog stop their shard | Fixed since, in the simulator. The script has not run again |
+| A full ledger outgrows the node. Workers on many queues fill their shard. Restored spares take no seats. Replacing every machine locks the tools out | Open, with no test yet |
 | A region and one more node of four replicas are out | Outside the promises |
 
 Another 15 scripts pair jobs in one commit, or several gateways, with the other features. All held, and the nine for jobs held with three gateways in each node too.
 Four of those for gateways at first saw only one, since their flood ended each batch with `PING`, and such a connection is never lent. They held with a read in its place.
 
 A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole. No default seeds beyond those of the tests have run on it.
+
+Seed 7420004, with `--only --whole-jobs --weather calm`, gave a `FLUSHALL` an `UNKNOWN` on `9ebec88d`, and passes on `c9ae3623`. It looks like the known case of a job in doubt amid a pipeline, and is not traced.
 
 ## Default seeds after release 0.2.0
 

@@ -1,5 +1,7 @@
 # Where the time goes on 240 machines
 
+[The job at full size](the-job-at-full-size.md) has a later run, after the fixes that this one led to.
+
 ## The questions
 
 One machine cannot answer these, since 240 processes and their load fill it at a tenth of the fleet's rate.
@@ -93,9 +95,9 @@ We first changed the loop over brief lives, which looks the same, before we saw 
 
 ## Loading
 
-Each machine's loader sends batches of 2 MB on eight connections, to all shards through its own gateway. The small keys went in at 10 MB/s for each shard. The last tenth of the keys have 40 kB or 1 MB, and went in at 3 MB/s, with 1.9 cores idle.
+Each machine's loader sends batches of 2 MB on eight connections, each piece to the node of its shard. The small keys went in at 10 MB/s for each shard. The last tenth of the keys have 40 kB or 1 MB, and went in at 3 MB/s, with 1.9 cores idle.
 159 of 240 loaders gave up after a minute without progress, nearly all on "more is being written to the key's shard than can be committed in time". Twelve machines had loaded at 11 MB/s for five minutes, with no such stop.
-So this is coordination: 240 gateways share each shard's window, and a large write seems to find no turn. We did not trace it.
+We blamed 240 gateways that share each shard's window, but only four wrote to each. [The cause](bugs/one-slow-commit-refused-a-whole-line.md) was found later.
 
 The fleet then had 38.6 million keys. The later mixed runs rightly reported the missing ones as wrong answers. All 100 examples that they kept were keys of that last tenth, with no value. The drills used 6 million small keys beside them, so that any wrong answer would show.
 

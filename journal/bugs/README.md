@@ -437,3 +437,21 @@ Each file says what is fixed, and what is not.
 - [Spent jobs hid a due job, and a later pair got its turn](spent-jobs-hid-a-due-job.md)
 - [Two lists of a take could share a stream](two-lists-shared-a-stream.md)
 - [Wide bounds on the clock voided every copy of a batch](wide-bounds-voided-every-copy.md)
+- [Bookings starved behind pushes and large writes](bookings-starved-behind-pushes.md)
+- [A push that never took effect cancelled a `WATCH` of its list](failed-push-cancelled-a-watch.md)
+- [A flush and a booking waited for each other](flush-and-booking-waited-for-each-other.md)
+- [A gateway's thread spun after each pop, where trips are slow](gateway-spun-after-each-pop.md)
+- [Large writes evicted each other for ever](large-writes-evicted-each-other.md)
+- [`add-shards` took the name of a machine that had joined](new-node-took-a-joined-name.md)
+- [One slow commit had a whole line of writes refused](one-slow-commit-refused-a-whole-line.md)
+- [Questions about pledges made every job slower](pledges-lengthened-head-starts.md)
+- [Reads failed though their shard took writes](reads-failed-beside-a-working-shard.md)
+- [A refused pipeline of jobs froze its node](refused-jobs-froze-their-node.md)
+- [Replies took a node past 4 GB](replies-outgrew-their-node.md)
+- [A restore or its undo left times out of the archive while the store was away](restore-in-an-outage-of-the-store.md)
+- [Searches of a backlog stopped their shard](searches-of-a-backlog-stopped-their-shard.md)
+- [A mass of spent jobs stopped their queue](spent-jobs-stopped-their-queue.md)
+- [A starved node refused its region's pops](starved-node-refused-its-pops.md)
+- [A log that nobody read kept its node from ending](stuck-log-kept-a-node-from-ending.md)
+- [A take answered nil beside a due job whose booking then failed](take-passed-over-a-due-job.md)
+- [The benchmark saw a moving job twice](the-benchmark-saw-a-moving-job-twice.md)
