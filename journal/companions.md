@@ -35,8 +35,9 @@ A client that closes with that `+OK` unread has its job listed, in 20 tries of 2
 
 - Once the ledger is an eighth full, a pipeline that is dropped on a shared connection or for an `OOM` has its job only in the history.
   Any finite ledger has such a bound. A worker that pipelines a pop with a write drops a job for each `OOM`, without end. To list them all, the shard must in the end refuse pops, and then nothing can drain it.
+  A second reader checked this argument and found it sound.
 - A cluster client splits a pipeline among nodes. The pop's node sees a lone pop with a timely reply, and the other sees only a read, so neither can list the job. `known_bug_a_job_is_listed_if_another_part_of_a_cluster_clients_pipeline_fails` shows that.
   If that other node dies, the pop's node sees exactly what it sees of a worker that pops alone. So it could only list every pop on the cluster address while any node or shard is away, or has just failed a command.
-  At thousands of pops a second those would fill the eighth, and crowd out the doubts that have a reason.
+  That fix was not tried, and its cost is unmeasured. Those doubts would be weak. They might fill the eighth, but they cannot crowd out firm ones.
 - Below level 4 a shard lists every weak doubt.
 - A pipeline whose pop is answered before its failing command has arrived counts as two.

@@ -32,7 +32,13 @@ It is a guess, and only sizes a window.
 
 On real processes the base was at its cap. The gain on a fleet was not measured apart from the other fixes.
 
+**The simulated scene was made easier after it failed.** It first had syncs of 200 ms, 30 loaders in each region with pipelines of 10, and demanded 100 writes a second.
+It now has 120 ms, 20 loaders with pipelines of 8, and demands 60. The first form is `known_bug_more_loaders_keep_their_pace_where_syncs_are_slower_still`.
+That fails for its pace, which is 30 to 45 writes a second by region. None of its measured writes is refused or `UNKNOWN`.
+
 ## The cost
 
 A wider window leaves less time for a stall. With those syncs, commits paused for 1.1 to 1.3 s every few seconds, which we did not trace. With a base, 3 of 7 runs left 12 to 75 writes `UNKNOWN`, of about 3,000. None of the 6 runs without one did.
 Giving no base for a while after such a pause would avoid that, and has not been tried. It would also withhold it from starved machines, which pause too.
+
+The base stays although it can cause a few `UNKNOWN`s, because the closed window was part of [a worse bug](bugs/one-slow-commit-refused-a-whole-line.md), which refused 8,000 to 10,400 writes in 30 s and stopped a fleet's bulk load.

@@ -7,7 +7,7 @@ That the machine's clock moved in the first run is inferred, since nothing recor
 
 **What was done.** The tests assumed a clock that nobody corrects, so a `TestCluster`'s nodes now take their wall clock from the monotonic one. Their assertions are unchanged.
 
-**Why no fix keeps the promises.** Give a key the date D, and step all wall clocks to a date beyond D. Three things are wanted:
+**Why no complete fix exists.** Give a key the date D, and step all wall clocks to a date beyond D. Three things are wanted:
 
 1. `TIME` follows the wall clocks, which is promised.
 2. [No step kills a key](../../docs/internals/clocks.md#the-calendar), so that a bad time server deletes nothing.
@@ -15,6 +15,9 @@ That the machine's clock moved in the first run is inferred, since nothing recor
 
 By 1 and 3 the key is gone, and by 2 it is there. A smaller step does the same to the keys whose dates lie within it, and no node can tell a correction from an error.
 Redis gives up 2. `dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_revives_a_key` demands 2 of a key that `PXAT` has made, and so contradicts the test below. All that `import` copies has such dates.
+
+A second reader found this argument sound only for large steps. Also, 2 comes from [clocks.md](../../docs/internals/clocks.md#the-calendar), which describes the design, and not from [promises.md](../../docs/promises.md).
+So small corrections, like the one that showed this bug, may have a fix, and the bug stays open.
 
 None of these was built:
 
@@ -24,6 +27,7 @@ None of these was built:
 | Keep the date beside the age, and show that | The test below would pass, and `import` would be content. But the key would end just when it does now, so the answer would be false where it is now true |
 | Move those ages only for steps back, which make lives longer | Clocks that go back by a day and are put right would leave each such key a day too long. Now they leave it exact |
 | Let dates ignore steps of under a second | Every later `EXPIREAT` would then be that far off, and some would end early |
+| Let dated keys follow steps of up to 1 s in total, so that their dates stay | Not tried. It would give up 2 by at most that second, and larger steps would still move dates |
 
 What `import` reports after a step is true: the copy ends that much sooner or later than its source. `import --mirror` gives it the date again.
 

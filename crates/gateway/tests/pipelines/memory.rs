@@ -31,7 +31,10 @@ fn run(rig: &mut Rig, millis: u64, shards: usize, readers: &[ClientId]) -> usize
             read += bytes;
         }
         let usage = rig.gateway.stats().usage;
-        assert!(usage.output_bytes + usage.held_bytes < 5 * MIB, "{usage:?}");
+        assert!(
+            usage.output_bytes < 4 * MIB && usage.output_bytes + usage.held_bytes < 9 * MIB / 2,
+            "{usage:?}"
+        );
         rig.now += Duration::from_millis(1);
     }
     read

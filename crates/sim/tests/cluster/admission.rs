@@ -59,22 +59,36 @@ fn many_loaders_at_one_gateway_take_turns() {
     }
 }
 
-/// Each commit then takes longer than a queue may, however little is sent. Each region used to get 18 to 32 writes a second.
-#[test]
-fn loaders_in_every_region_keep_their_pace_where_syncs_are_slow() {
+/// Each region has so many loaders with pipelines of this depth, and must get more writes a second than `pace`.
+fn load_with_syncs_of(sync_millis: u64, connections: usize, depth: usize, pace: f64) {
     let link = Bandwidth { bytes_per_second: 4_000_000, ..Bandwidth::UNLIMITED };
     let plan = Plan { bandwidths: vec![Some(link); 4], ..Plan::finite(1, 4) };
-    let mut scene = Scene::new(Plan { sync_time: millis(120), ..plan });
+    let mut scene = Scene::new(Plan { sync_time: millis(sync_millis), ..plan });
     (0..4).for_each(|node| {
-        scene.add(Traffic { connections: 20, ..Traffic::bulk_loader(node, 0, 8) })
+        scene.add(Traffic { connections, ..Traffic::bulk_loader(node, 0, depth) })
     });
     scene.run(8000);
     let span = scene.run(8000);
     scene.finish_load();
     let regions = [0, 1, 2, 3].map(|node| scene.load.measure(&span, |it| it.node == node));
     regions.iter().for_each(|it| println!("{it}"));
-    assert!(regions.iter().all(|it| it.failed() == 0 && it.goodput > 60.0));
+    assert!(regions.iter().all(|it| it.unknown == 0), "writes end as UNKNOWN");
+    assert!(regions.iter().all(|it| it.failed() == 0), "writes are refused");
+    assert!(regions.iter().all(|it| it.goodput > pace), "a region's loaders are slow");
     scene.end();
+}
+
+/// Each commit then takes longer than a queue may, however little is sent. Each region used to get 18 to 32 writes a second.
+#[test]
+fn loaders_in_every_region_keep_their_pace_where_syncs_are_slow() {
+    load_with_syncs_of(120, 20, 8, 60.0);
+}
+
+/// No write fails, but each region gets only 30 to 45 a second.
+#[test]
+#[should_panic(expected = "a region's loaders are slow")]
+fn known_bug_more_loaders_keep_their_pace_where_syncs_are_slower_still() {
+    load_with_syncs_of(200, 30, 10, 100.0);
 }
 
 /// One checkpoint falls in the overload, and none is under way as that ends.

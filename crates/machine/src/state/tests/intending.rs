@@ -286,6 +286,7 @@ fn a_command_that_waits_for_the_stream_keeps_new_intents_away() {
 
 #[test]
 fn it_needs_the_rules_that_guard_a_stream() {
+    const TAKE: &str = "wb.take {q}ready {q}taken 9000";
     for is_kept in [true, false] {
         switch::set(Rule::TakesPassOverIntents, is_kept);
         switch::set(Rule::LinesBarIntents, is_kept);
@@ -298,8 +299,11 @@ fn it_needs_the_rules_that_guard_a_stream() {
         let second = outcome(rig, part(2, QUEUE, multi([&other[..]])));
         assert_eq!(second == Outcome::Void, is_kept);
         rig.wait(1, SECOND);
-        let take = outcome(rig, command("wb.take {q}ready {q}taken 9000"));
-        assert_eq!(take != Outcome::Replied, is_kept);
+        if is_kept {
+            assert_ne!(outcome(rig, command(TAKE)), Outcome::Replied);
+        } else {
+            assert_ne!(rig.run(TAKE), Reply::NilArray);
+        }
     }
 }
 
