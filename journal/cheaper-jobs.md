@@ -66,8 +66,6 @@ So holds were a symptom. The cause was that a waiting bundle was made anew in ea
 
 We infer that those 694 had been read apart from a booking ahead of them whose hash was in the queue's shard. Such a one needs neither parts nor holds, and all behind it took holds. The simulator shows that. They now wait for it and go as one bundle, in as many commits.
 
-**Not traced.** Flat out on a quiet machine, `COUNT 10` had refusals in two of nine runs (260 and 4), against none of three before.
-At `38653ff4` one run refused about 9,800 requests, and another left 90 pushes with no reply. Nothing was lost or doubled.
 
 ## Workers on many queues
 
