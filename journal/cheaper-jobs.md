@@ -66,7 +66,6 @@ So holds were a symptom. The cause was that a waiting bundle was made anew in ea
 
 We infer that those 694 had been read apart from a booking ahead of them whose hash was in the queue's shard. Such a one needs neither parts nor holds, and all behind it took holds. The simulator shows that. They now wait for it and go as one bundle, in as many commits.
 
-
 ## Workers on many queues
 
 A pop of many keys charged and prepared each absent one as a change. From level 4 it looks first. These are single runs on five busy cores, with `BRPOP` and a timeout of 2 s.

@@ -30,7 +30,7 @@ The limit is one round trip to the worst region's majority for each commit, and 
 | Booked | 154 | 176 | 471 | 1,118 | 509; 1,151 | 511; 664; 715 | 194; 368 |
 | **The whole job** | **312** | **370** | **1,845** | **3,031** | 2,236; 3,363 | 1,915; 2,126; 2,236 | 404; 695 |
 
-It booked 4,354 and 4,134 jobs a second, so a backlog grew. About 0.4% of takes failed, and 5% of enqueues.
+It booked 4,354 and 4,134 jobs a second, so a backlog grew. About 0.4% of takes failed, and 2,200 saves and pushes of 80,000.
 
 | Cores, of three | The server | The tunnel | The VM's own services | The generator | Idle | Waiting for the disk | Taken by the host | Server's threads that wait for a core |
 |---|---|---|---|---|---|---|---|---|
@@ -69,12 +69,12 @@ Offered 13,900 jobs a second alone, the fleet booked 8,760, in a run in which on
 
 These had 1.2 million small keys, since 300 GB had not loaded before. Each cell is one run on the same 240 machines, four minutes apart. Valkey's reads took 6.8 between them.
 
-| | The job's p50 and p99 in the worst region | Failed takes; enqueues | Read p50 and p99 | Failed reads |
+| | The job's p50 and p99 in the worst region | Failed takes; saves and pushes | Read p50 and p99 | Failed reads |
 |---|---|---|---|---|
 | The job alone | 450; 581, and then **365; 501** | None | | |
 | 2 million, direct | 1,599; 2,818, and then **1,284; 2,163** | 172; 2,887, and then **13; 240** | 40; 2,974, and then **32; 373** | 183,000, and then **none** |
 | 1 million, plain | 2,187; 3,531, and then **1,438; 2,486** | 219; 1,345, and then **41; 375** | 113; 1,042, and then **59; 447** | 2,669, and then **none** |
-| 2 million, plain, only after | 3,592; 5,292 | 1,476; 4,213 | 333; 3,105 | 0.4%. But 48% of the other writes failed |
+| 2 million, plain, only after | 3,592; 5,292 | 1,476; 4,213 | 333; 3,105 | 0.4%. But half of the other writes failed |
 
 The last row had failed 79% of its reads in the first run. The hosts took less in the later runs, so some of each gain may be theirs.
 The changes were [cheaper jobs](cheaper-jobs.md), [slices and head starts](slices.md), [gathered reads](reads-at-sixty-shards.md), and [patience with slow commits](slow-commits.md). Those entries have each one's own gain.
@@ -93,7 +93,7 @@ In a run of 105 s with 300 GB, the queue's replica in us-west was stopped for 15
 | One is dead, or loads its keys | 1,106; 64; 2,318 | **20,400**; 4,769; 2,437 |
 | A region is cut off | 792; none; 1,290 | 26,200; 445; 2,105 |
 
-The starved replica's own region had 0 and 15 failed takes. At the lighter load ap booked again within a second of the heal, and the others' median stayed under 1,130.
+The starved replica's own region had 0 and 15 failed takes. At the lighter load ap failed for 12 s in all, and the others' median stayed under 1,130 in the seconds after the heal.
 At the whole load the fleet booked 2,700 jobs a second while a replica was missing, and 122,000 of 506,000 were still listed at the end.
 Both records passed, with 416,445 and 347,450 operations. They had no list of the faults, so the promises about a minority and about the time of an answer were not judged.
 
@@ -103,7 +103,7 @@ The killed replica's lane opened **77 and 80 s** after its start. It had to load
 
 1. **The queue's thread needs 0.6 of these cores for 5,000 jobs a second, and gets 0.4 beside the whole load.** Its profile is flat, and [the next saving](cheaper-jobs.md#what-stands-in-the-way) is 13%. The tunnel and the VM's services take twice what the server does.
    Raising the node's priority by ten did not help, on 64 machines. A queue with a shard to itself, or with more cores, was not tried.
-2. **The queue's shard writes checkpoints of all its 5 GB.** One was under way in three of the five runs that we looked at. It takes half a minute and 0.2 to 0.4 cores, on the machines that have none to spare. Why the job's writes make it rewrite everything so often was not traced.
+2. **The queue's shard writes checkpoints of all its 5 GB.** One was under way in three of the five runs that we looked at. Four came in six minutes. Each takes half a minute or more, and 0.2 to 0.4 cores, on the machines that have none to spare. Why the job's writes make it rewrite everything so often was not traced.
 3. **The network's own tail.** At the whole load a tenth of the `PING`s inside a region took over 19 ms on the median machine, and over 60 on every tenth machine. Valkey's own reads had a p99 of 200. A job has six such trips and two between regions.
 4. **A read is two trips and the clocks' error**, which was 10 ms. Twice Valkey's time is the two trips alone.
 5. **Lanes are still sealed with no fault**, 24 to 37 times in 8 s as the four replicas count them, and the hottest key's shard refuses reads while one of its replicas lags. We infer the latter from that shard's waits.
