@@ -75,3 +75,8 @@ A longer wait would break the promise of a recovery in 5 s.
 - **A second link that is kept open.** Where one was still open from the start, the slowest pop of a killed replica's region took 306 ms. In the simulator, a push that had to dial after a power cut took 691. But it doubles the links, and makes detours easier under load.
 - **Passing over a starved node's waiting workers.** Each push would send them round again, which is more work for that node.
 - **Counting a stall as passed once the peers' heartbeats bear it out.** After a gap of 50 ms a node's `earliest` lags by that gap for a round trip. To change that weakens a proof.
+
+## A cost that showed later
+
+Flat out, one job at a time, on a quiet machine, some region's reads had a p99 of 65 to 114 ms in five of six runs. It was under 35 in all six runs of `c9ae3623` and of `486245fd`, the commit before gateways left a lagging replica.
+That is a trip to another region, so the gateways leave a replica that is only as busy as the others. The job's p99 there rose from about 1,000 to between 1,080 and 1,650, and its rate was within 5%.

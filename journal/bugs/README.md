@@ -455,3 +455,4 @@ Each file says what is fixed, and what is not.
 - [A log that nobody read kept its node from ending](stuck-log-kept-a-node-from-ending.md)
 - [A take answered nil beside a due job whose booking then failed](take-passed-over-a-due-job.md)
 - [The benchmark saw a moving job twice](the-benchmark-saw-a-moving-job-twice.md)
+- [Held writes are refused at the heal](held-writes-are-refused-at-the-heal.md)
