@@ -9,7 +9,7 @@
 **Fix.** Files with a message share `SmallFile`, whose reader must handle damage apart from absence. All are replaced by one function. The rules are in docs/reference/recovery.md.
 
 Release 0.2.1 must still read three files that have no checksum, so those keep their form. `first-level` is dropped unless it has a level of this release, and `scripts` and `envelopes` unless each stop could be one.
-One flipped bit within a real stop is not noticed, and the node then refuses to start until that file is deleted.
+One flipped bit within a real stop went unnoticed [until later](flipped-bit-in-a-stop-stopped-a-node.md).
 
 **Cost.** None.
 

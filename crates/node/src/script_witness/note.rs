@@ -14,8 +14,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use cluster::ScriptCall;
 use memmap2::MmapRaw;
 use script::Sha;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// The start of the file. The stops that the replica last started with follow, as pairs of words.
+/// The start of the file. The stops that the replica last started with follow, as [`encode`] has them.
 #[repr(C)]
 struct Words {
     /// Counts beginnings and ends, so it is odd while a script runs.
@@ -37,6 +38,11 @@ struct Words {
 const WORDS_BYTES: usize = size_of::<Words>();
 /// A shard that ran a million scripts a second would make fewer in a century.
 const CALLS_MAX: u64 = 1 << 52;
+/// The number in the pair of words that has the stops' checksum. Release 0.2 takes that for a stop which it has yet to
+/// pass, and drops it.
+const CHECKSUM: u64 = u64::MAX;
+/// The checksums of two different lists of stops are all but certain to differ in more bits than this.
+const MENDED_BITS_MAX: u32 = 8;
 
 #[derive(Debug)]
 pub struct Note {
@@ -53,9 +59,14 @@ pub struct Running {
 }
 
 impl Note {
-    /// A file that is damaged begins anew. That shows nothing, so every stop must then be vouched for.
-    pub fn open(path: &Path) -> io::Result<Note> {
+    /// A file that had the `stops` of the cluster file, and in which a few bits have flipped, is mended. Any other that is
+    /// damaged begins anew. That shows nothing, so every stop must then be vouched for.
+    pub fn open(path: &Path, stops: &[ScriptCall]) -> io::Result<Note> {
+        let wanted = encode(stops);
         match fs::read(path) {
+            Ok(found) if needs_mending(&found, stops, &wanted) => {
+                store::replace_file(path, &[&found[..WORDS_BYTES], &wanted].concat())?;
+            }
             Ok(found) if is_sound(&found) => {}
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
             _ => create(path)?.write_all(&[0; WORDS_BYTES])?,
@@ -105,9 +116,9 @@ impl Note {
     pub fn with_stops(self, stops: &[ScriptCall]) -> io::Result<Note> {
         let mut bytes = fs::read(&self.path)?;
         bytes.truncate(WORDS_BYTES);
-        bytes.extend(stops.iter().flat_map(|it| [it.number, it.nanos]).flat_map(u64::to_le_bytes));
+        bytes.extend(encode(stops));
         store::replace_file(&self.path, &bytes)?;
-        Note::open(&self.path)
+        Note::open(&self.path, stops)
     }
 
     pub fn begin(&self, Sha(script): Sha, call: Option<ScriptCall>) {
@@ -156,20 +167,77 @@ impl Note {
     }
 }
 
+/// A pair of words for each, and one for their checksum if there are any.
+fn encode(stops: &[ScriptCall]) -> Vec<u8> {
+    let words = stops.iter().flat_map(|it| [it.number, it.nanos]);
+    let mut bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+    if !bytes.is_empty() {
+        bytes.extend([CHECKSUM, xxh3_64(&bytes)].into_iter().flat_map(u64::to_le_bytes));
+    }
+    bytes
+}
+
+/// Whether the file has these stops, but not as `wanted`: with a few wrong bits, or with no checksum.
+fn needs_mending(file: &[u8], stops: &[ScriptCall], wanted: &[u8]) -> bool {
+    let Some(found) = file.get(WORDS_BYTES..).filter(|&it| it != wanted) else { return false };
+    let wrong_bits = found.iter().zip(wanted).map(|(a, b)| (a ^ b).count_ones()).sum::<u32>();
+    found.len() == wanted.len() && wrong_bits <= MENDED_BITS_MAX || stops_in(file) == stops
+}
+
 fn stops_in(file: &[u8]) -> Vec<ScriptCall> {
+    pairs_in(file).take_while(|it| it.number != CHECKSUM).collect()
+}
+
+fn pairs_in(file: &[u8]) -> impl Iterator<Item = ScriptCall> {
     let pairs = file[WORDS_BYTES..].as_chunks::<8>().0.as_chunks::<2>().0;
     // A file system's repair may pad the file with zeros.
     let calls = pairs.iter().map(|pair| pair.map(u64::from_le_bytes)).filter(|it| *it != [0; 2]);
-    calls.map(|[number, nanos]| ScriptCall { number, nanos }).collect()
+    calls.map(|[number, nanos]| ScriptCall { number, nanos })
 }
 
-/// The words change with every script, and release 0.2 reads all that follows them as stops. So the file can have no
-/// checksum. But a stop counts calls or names an envelope, and noise does neither.
+/// The words change with every script, so they have no checksum, and nor have the stops that release 0.2 wrote. But a
+/// stop counts calls or names an envelope, and noise does neither.
 fn is_sound(file: &[u8]) -> bool {
     let is_stop = |it: &ScriptCall| it.is_envelope() || it.number < CALLS_MAX;
-    file.len() >= WORDS_BYTES && stops_in(file).iter().all(is_stop)
+    let Some(found) = file.get(WORDS_BYTES..) else { return false };
+    let stops = stops_in(file);
+    stops.iter().all(is_stop)
+        && (pairs_in(file).count() == stops.len() || found.starts_with(&encode(&stops)))
 }
 
 fn create(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STOPS: [ScriptCall; 2] =
+        [ScriptCall { number: 3, nanos: 40 }, ScriptCall { number: 9, nanos: 70 }];
+
+    #[test]
+    fn no_flipped_bit_changes_the_stops_and_no_other_stop_passes_for_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("scripts");
+        let note = Note::open(&path, &STOPS).unwrap().with_stops(&STOPS).unwrap();
+        note.begin(Sha::of(b"return 1"), Some(ScriptCall { number: 20, nanos: 90 }));
+        note.end();
+        let sound = fs::read(&path).unwrap();
+        for bit in WORDS_BYTES * 8..sound.len() * 8 {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, bytes).unwrap();
+            let note = Note::open(&path, &STOPS).unwrap();
+            assert_eq!((note.stops().unwrap(), note.finished()), (STOPS.into(), 20), "{bit}");
+        }
+        let other = [STOPS[0], ScriptCall { number: 8, ..STOPS[1] }];
+        assert_eq!(Note::open(&path, &other).unwrap().stops().unwrap(), STOPS);
+
+        // As release 0.2 leaves it.
+        fs::write(&path, &sound[..sound.len() - 16]).unwrap();
+        assert_eq!(Note::open(&path, &other).unwrap().stops().unwrap(), STOPS);
+        Note::open(&path, &STOPS).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), sound);
+    }
 }
