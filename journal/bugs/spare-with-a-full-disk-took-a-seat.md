@@ -1,6 +1,6 @@
 # A spare with a full disk took a seat ahead of a sound one
 
-**Fixed**, but for a disk that hangs or has too little room for the shard.
+**Fixed.** A disk that hangs or has too little room for the shard [followed later](hung-or-small-spare-took-a-seat.md).
 
 - **Found by** an independent test of the operator's tools, before the release.
 - **How it showed.** The spare was appointed, and exited with "No space left on device". The seat stayed empty for a second `replace_after`, and `drain` stopped a sound holder for it.

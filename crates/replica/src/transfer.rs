@@ -223,6 +223,10 @@ impl Receiver {
         &self.since
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.keyspace.used_bytes()
+    }
+
     /// Takes slots that came in a stream of their own. A later stream brings only their changes.
     pub fn add_stripe(&mut self, stripe: Stripe, received: Snapshot) {
         for slot in stripe.slots() {

@@ -159,7 +159,7 @@ impl fmt::Display for Hindrance {
             Hindrance::LaterHolder => "the spare's cluster file has an old generation of the seat",
             Hindrance::AnotherReplicaIsAway => "another replica of the shard is out of service",
             Hindrance::CopyFails => "the spare cannot copy the shard; see its log",
-            Hindrance::DiskFails => "the spare's disk is full, or takes no write",
+            Hindrance::DiskFails => "the spare's disk has too little room, or takes no write",
             Hindrance::KeepsOtherData => {
                 "the spare keeps the data of its former seat, whose new holder has not settled"
             }

@@ -12,6 +12,7 @@
 //! desk     what a holder answers, and what it puts in its shards' logs
 //! lookout  which seats a spare finds vacant
 //! pairing  which of those is its own to take
+//! trials   whether its disk could hold one
 //! spare    its steps: copy, appoint, start
 //! ```
 
@@ -20,6 +21,7 @@ mod lookout;
 mod message;
 mod pairing;
 mod spare;
+mod trials;
 
 use std::time::Duration;
 

@@ -17,6 +17,7 @@ use replica::Level;
 use super::lookout::{Lookout, Prospect, Standing};
 use super::message::{Vacancy, Wish};
 use super::pairing::{Share, share};
+use super::trials::Trials;
 use super::{Call, Held, Hindrance, Notice, Reply, Rule, lapse, round};
 use crate::storage::Fetch;
 
@@ -37,6 +38,8 @@ pub enum SpareOutput {
     Call { to: Contact, call: Box<Call> },
     /// Copy a peer's state into this, and call [`Spare::handle_copied`].
     Copy { shard: ShardId, fetch: Box<Fetch> },
+    /// Write and sync a small file, and call [`Spare::handle_tried`] when that ends.
+    TryDisk,
     /// Save this and tell the other nodes.
     Publish(Box<Holder>),
     /// Delete the data of the former seat.
@@ -78,7 +81,7 @@ pub struct Spare {
     copying_for: Option<NodeId>,
     /// After many failed copies, it leaves the seats to other spares until then.
     rests_until: Duration,
-    is_disk_sound: bool,
+    disk: Trials,
     /// It is `MAX` after the last output.
     next_round: Duration,
     outputs: VecDeque<SpareOutput>,
@@ -108,7 +111,7 @@ impl Spare {
             rebuild: None,
             copying_for: None,
             rests_until: now,
-            is_disk_sound: true,
+            disk: Trials::default(),
             next_round: now,
             outputs: VecDeque::new(),
         }
@@ -127,9 +130,9 @@ impl Spare {
         self.hurry();
     }
 
-    /// While its disk takes no write, it leaves the seats to other spares.
-    pub fn set_disk_is_sound(&mut self, is_sound: bool) {
-        self.is_disk_sound = is_sound;
+    /// A trial of the disk has ended. If it has succeeded, the disk has these free bytes.
+    pub fn handle_tried(&mut self, free_bytes: Option<u64>) {
+        self.disk.end(free_bytes);
     }
 
     /// What it last told the holders of itself.
@@ -183,6 +186,9 @@ impl Spare {
         }
         let prospects = if own.is_some() { Vec::new() } else { prospects };
         let chosen = self.choose(now, &prospects);
+        if self.disk.begin_if_due(now, self.ready_since) {
+            self.outputs.push_back(SpareOutput::TryDisk);
+        }
         let mut calls = self.calls(&prospects, own);
         let ready = chosen.filter(|&(vacancy, _)| self.continue_copying(vacancy));
         self.notice.has_copied = ready.is_some();
@@ -258,7 +264,7 @@ impl Spare {
             let why = match standing {
                 Standing::Held(why) => why,
                 Standing::Due { .. } if is_other(self.has_data_of) => Hindrance::KeepsOtherData,
-                Standing::Due { .. } if !self.is_disk_sound => Hindrance::DiskFails,
+                Standing::Due { .. } if !self.has_disk_for(now, seat) => Hindrance::DiskFails,
                 Standing::Due { .. } if now < self.rests_until => Hindrance::CopyFails,
                 Standing::Due { sponsor } if !is_other(self.copying_for) => {
                     due.insert(vacancy.seat, (vacancy, sponsor));
@@ -273,7 +279,9 @@ impl Spare {
 
         let (fleet, others) = (&self.config.fleet, self.lookout.spares(now, &self.config));
         // In one round the other spares hear that it is ready, and it hears of their claims.
-        let is_known = self.ready_since.is_some_and(|since| now >= since + round(fleet));
+        let is_known = self.ready_since.is_some_and(|since| {
+            now >= since + round(fleet) && self.disk.has_ended_one_since(since)
+        });
         self.notice.taking = match share(&self.notice, &others, fleet.max_rebuilds) {
             Share::Seat(seat) => is_known.then_some(seat),
             Share::Nothing => None,
@@ -288,6 +296,17 @@ impl Spare {
         held.retain(|held| rivals.clone().all(|it| it.taking != Some(held.seat)));
         self.notice.held = held;
         due.remove(&self.notice.taking?)
+    }
+
+    /// Whether the disk works, and could save all that has been copied for the seat.
+    fn has_disk_for(&self, now: Duration, seat: NodeId) -> bool {
+        // The seat's own data would give way.
+        let rebuild = self
+            .rebuild
+            .iter()
+            .filter(|it| it.vacancy.seat() == seat && self.has_data_of.is_none());
+        let bytes = rebuild.flat_map(|it| &it.whole).map(|it| it.1.data_bytes() as u64).sum();
+        self.disk.may_take(now, bytes, lapse(&self.config.fleet))
     }
 
     /// Begins the next copy that the seat needs. Returns whether all are whole.

@@ -103,6 +103,11 @@ impl Fetch {
         self.base == Base::Empty
     }
 
+    /// The size of the keys that it holds, in memory.
+    pub(crate) fn data_bytes(&self) -> usize {
+        self.receiver.used_bytes()
+    }
+
     pub fn is_resumed(&self) -> bool {
         self.base == Base::Partial
     }

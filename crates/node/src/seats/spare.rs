@@ -35,7 +35,7 @@ pub struct Appointment {
 
 enum Event {
     News,
-    Tried { is_sound: bool },
+    Tried { free_bytes: Option<u64> },
     Answered(String, Option<Reply>),
     Copying(Transfer),
     Copied { shard: ShardId, fetch: Box<Fetch>, is_whole: bool },
@@ -89,7 +89,9 @@ pub fn wait_for_seat(
     let _port = Port::open(peer_address, desk.clone())?;
 
     let told = sender.clone();
-    super::trial::spawn(data.into(), move |is_sound| told.send(Event::Tried { is_sound }).is_ok())?;
+    let trials = super::trial::spawn(data.into(), move |free_bytes| {
+        _ = told.send(Event::Tried { free_bytes })
+    })?;
 
     let (began, shared) = (Instant::now(), Arc::new(RwLock::new(identity.clone())));
     let has_data_of = storage::has_data_of(config, name);
@@ -120,6 +122,7 @@ pub fn wait_for_seat(
             match output {
                 SpareOutput::Call { to, call } => waiting.call(to.name, *call),
                 SpareOutput::Copy { shard, fetch } => waiting.copy(shard, fetch)?,
+                SpareOutput::TryDisk => _ = trials.send(()),
                 // The desk logs a failure, and passes the news on regardless.
                 SpareOutput::Publish(holder) => _ = desk.publish(&news_of(&holder)),
                 SpareOutput::Erase => waiting.erase()?,
@@ -190,7 +193,7 @@ impl Waiting {
         let now = self.began.elapsed();
         match event {
             Event::News => self.set_identity(self.identity().revised(self.desk.config())),
-            Event::Tried { is_sound } => self.spare.set_disk_is_sound(is_sound),
+            Event::Tried { free_bytes } => self.spare.handle_tried(free_bytes),
             Event::Answered(name, reply) => {
                 self.calling.remove(&name);
                 reply.into_iter().for_each(|reply| self.spare.handle_reply(now, reply));

@@ -1,23 +1,23 @@
-//! Tries a spare's disk. A spare copies shards only to memory, so nothing else would show that it cannot hold a seat.
+//! Carries out a spare's trials of its disk, on a thread that may hang with that.
 
-use std::io;
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
+use std::sync::mpsc;
+use std::{io, thread};
 
 use store::{Disk, RealDisk};
 use tracing::warn;
 
-const INTERVAL: Duration = Duration::from_secs(2);
 const NAME: &str = "trial";
-/// A holder can open its log in this much, and then says itself if its data does not fit.
-const FREE_BYTES_MIN: u64 = 8 << 20;
 
-/// Tells `listen` whether each trial has succeeded, until that returns false.
-pub fn spawn(folder: PathBuf, listen: impl Fn(bool) -> bool + Send + 'static) -> io::Result<()> {
+/// Makes a trial for each message that it is sent. `listen` gets the free bytes, unless that has failed.
+pub fn spawn(
+    folder: PathBuf,
+    listen: impl Fn(Option<u64>) + Send + 'static,
+) -> io::Result<mpsc::Sender<()>> {
+    let (sender, requests) = mpsc::channel();
     let work = move || {
         let mut was_sound = true;
-        loop {
+        for () in requests {
             let outcome = try_once(&folder);
             if let Err(why) = &outcome
                 && was_sound
@@ -25,21 +25,16 @@ pub fn spawn(folder: PathBuf, listen: impl Fn(bool) -> bool + Send + 'static) ->
                 warn!("this spare takes no seat while its disk fails: {why}");
             }
             was_sound = outcome.is_ok();
-            if !listen(was_sound) {
-                return;
-            }
-            thread::sleep(INTERVAL);
+            listen(outcome.ok());
         }
     };
-    thread::Builder::new().name("disk-trial".into()).spawn(work).map(drop)
+    thread::Builder::new().name("disk-trial".into()).spawn(work).map(|_| sender)
 }
 
-fn try_once(folder: &Path) -> io::Result<()> {
+fn try_once(folder: &Path) -> io::Result<u64> {
     let disk = RealDisk::new(folder)?;
-    if disk.free_bytes()? < FREE_BYTES_MIN {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
     let mut file = disk.create(NAME)?;
     file.write_at(0, &[1; 512])?;
-    file.sync()
+    file.sync()?;
+    disk.free_bytes()
 }

@@ -117,6 +117,40 @@ fn a_spare_takes_the_seat_of_a_node_whose_disk_hangs() {
 }
 
 #[test]
+fn a_spare_takes_the_seat_of_a_hung_disk_while_a_fifth_voter_stands_in_for_a_region() {
+    let mut plan = Plan { has_log_only: true, retained_bytes: 512, ..Plan::new(1, 5) };
+    plan.add_spares(1);
+    play(plan, |script| {
+        let [spare] = spares(script);
+        script.cut_off(3);
+        script.run_for(millis(1500))?;
+        script.stall_disk(SEAT, STUCK_AFTER + millis(20_000));
+        script.run_for(millis(1500))?;
+        push(script, 0..30);
+        script.run_for(STUCK_AFTER - millis(1500))?;
+        await_holder(script, SEAT, spare)?;
+        push(script, 30..40);
+        script.run_for(millis(20_000))?;
+        script.heal();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_spare_whose_disk_has_just_hung_or_is_too_small_leaves_the_seat_to_another() {
+    for free_bytes in [None, Some((8 << 20) + 100)] {
+        let mut script = Script::new(plan(1, 2));
+        let [first, second] = spares(&script);
+        push(&mut script, 0..300);
+        script.set_spare_disk(first, free_bytes);
+        script.vacate(SEAT, false);
+        await_holder(&mut script, SEAT, second).unwrap();
+        assert_eq!(script.appointments(), 1);
+        script.end();
+    }
+}
+
+#[test]
 fn a_node_keeps_its_seat_if_its_disk_recovers_during_the_copy() {
     play(plan(1, 1), |script| {
         let [spare] = spares(script);

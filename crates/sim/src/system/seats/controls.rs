@@ -31,6 +31,11 @@ impl World {
         self.fleet.copy_times = vec![millis];
     }
 
+    /// Sets what a spare's trials find free on its disk. With `None`, the next one hangs.
+    pub fn set_spare_disk(&mut self, station: usize, free_bytes: Option<u64>) {
+        self.fleet.stations[station].free_bytes = free_bytes;
+    }
+
     /// Cuts the station's power. Only [`World::revive`] starts it again.
     pub fn destroy(&mut self, station: usize) {
         self.fault(|| format!("SEATS station {station} dies"));

@@ -68,6 +68,8 @@ struct Station {
     cut_from: BTreeSet<usize>,
     /// The release that it runs as a spare.
     level: Level,
+    /// What a trial finds free on its disk. Absent if that hangs.
+    free_bytes: Option<u64>,
 }
 
 /// One process of a station.
@@ -117,6 +119,7 @@ impl Fleet {
             is_isolated: false,
             cut_from: BTreeSet::new(),
             level: Level::OF_THIS_BUILD,
+            free_bytes: Some(u64::MAX),
         };
         let count = if plan.spares > 0 { plan.spare_stations().end } else { 0 };
         Fleet {

@@ -163,6 +163,14 @@ impl World {
                     self.post(Letter { from: station, to, began: self.now(), body });
                 }
                 SpareOutput::Copy { shard, fetch } => self.copy_to_spare(station, shard, fetch),
+                SpareOutput::TryDisk => {
+                    let free_bytes = self.fleet.stations[station].free_bytes;
+                    let spare = self.run_of(station).0.spare.as_mut();
+                    spare
+                        .filter(|_| free_bytes.is_some())
+                        .into_iter()
+                        .for_each(|it| it.handle_tried(free_bytes));
+                }
                 SpareOutput::Publish(holder) => self.publish(station, &holder),
                 SpareOutput::Erase => {
                     let (seat, node) =
