@@ -158,7 +158,9 @@ impl Certify {
             let node = match listed_in(&config) {
                 Some(node) => node,
                 None => {
-                    let node = listed_in(&node::news::locate(&self.config)?).ok_or_else(unknown)?;
+                    let running =
+                        node::news::locate_named(&self.config, None, std::slice::from_ref(name))?;
+                    let node = listed_in(&running).ok_or_else(unknown)?;
                     certificates::check_hosts(&config, &node)?;
                     node
                 }

@@ -30,8 +30,17 @@ pub struct LoginArgs {
 impl LoginArgs {
     /// The cluster as it is now, however old the file, and the login for [`node::redis_client::connect`].
     pub fn locate(&self, file: &ClusterFile) -> anyhow::Result<(Config, Credentials)> {
+        self.locate_named(file, &[])
+    }
+
+    /// The same, for a subcommand that was given these names of machines or regions.
+    pub fn locate_named(
+        &self,
+        file: &ClusterFile,
+        names: &[String],
+    ) -> anyhow::Result<(Config, Credentials)> {
         let credentials = self.credentials();
-        Ok((node::news::locate_as(&file.path(), &credentials)?, credentials))
+        Ok((node::news::locate_named(&file.path(), Some(&credentials), names)?, credentials))
     }
 
     pub fn credentials(&self) -> Credentials {

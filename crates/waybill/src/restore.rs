@@ -106,6 +106,10 @@ impl Args {
             (&self.node.config, &self.node.name[..], self.shard.is_empty());
         let plan = self.plan.as_deref().map(Plan::read).transpose()?;
         let (known, heard) = &inquire(path, name)?;
+        if seat_of(known, name)?.is_some_and(|seat| known.nodes[seat].gateway_only) {
+            println!("{name} is only a gateway. It needs no data, so nothing was changed.");
+            return Ok(());
+        }
         let (from, mut news, former_seat) = match plan {
             Some(plan) => {
                 let from = self.point.source_of_plan(&self.from, known, &plan)?;

@@ -75,7 +75,8 @@ impl Drain {
 
     fn vacate(self, accepts_risk: bool) -> Result<()> {
         let (began, name) = (Instant::now(), &self.node);
-        let (config, credentials) = self.login.locate(&self.cluster)?;
+        let (config, credentials) =
+            self.login.locate_named(&self.cluster, std::slice::from_ref(name))?;
         let tell = |step| println!("{:5.1} s  {step}", began.elapsed().as_secs_f64());
         let holder = node::seats::vacate(&config, &credentials, name, accepts_risk, tell)?;
         println!(

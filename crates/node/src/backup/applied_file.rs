@@ -15,7 +15,7 @@ use store::Changes;
 use super::note::today;
 use super::plan::{Plan, with_store_of};
 use super::{Archive, Source, setting};
-use crate::news::OwnFile;
+use crate::news::{OwnFile, addresses};
 use crate::transfer::message::read;
 
 /// A file in a backup. In an archive it is a folder, with an object for each edition.
@@ -195,6 +195,14 @@ impl<'a> RestoredNews<'a> {
             (OwnFile::read(path)?, if is_whole { Scope::Whole } else { Scope::Shards });
         let Choice { news, outcome, plan, .. } =
             Choice::make(&own, Some(name), own.read_news(name)?, source, scope)?;
+        if is_whole {
+            // Whoever needs the holders says why they cannot be read.
+            note_addresses(
+                &own,
+                &setting::holders(source, &own.config.cluster).unwrap_or_default(),
+                &plan,
+            )?;
+        }
         Ok(RestoredNews { own, name, news, outcome, plan })
     }
 
@@ -220,6 +228,7 @@ impl<'a> RestoredNews<'a> {
         }
         (news.file, news.restoration) = (Some(plan.file.clone()), None);
         news.holders.merge(&plan.holders);
+        note_addresses(&own, &plan.holders, &plan)?;
         Ok(RestoredNews { own, name, news, outcome: AppliedFile::Unneeded, plan })
     }
 
@@ -231,13 +240,19 @@ impl<'a> RestoredNews<'a> {
         &self.outcome
     }
 
-    /// The settings to restore by, with these holders too. A `former` appointment of this machine is kept only if the
-    /// seat would otherwise go back to a banned one.
+    /// The settings to restore by, with these holders too. The machine claims its `former` seat, unless it knows better.
+    ///
+    /// Each claims only its own, so a seat whose spare is not restored goes back to the machine of its table.
     pub fn config(&mut self, holders: &Holders, former: Option<&Holder>) -> Result<Config> {
         let mut config = self.own.in_force(Some(self.name), &self.news)?.1;
         config.seat(holders);
         if let Some(former) = former.filter(|it| it.seat().0 < config.nodes.len()) {
-            if config.check_not_banned(config.holder_name(former.seat())).is_err() {
+            let is_own = config.listed(self.name).is_some_and(|it| it.0.peer == former.node.peer);
+            let knows_better = config.seat_of(self.name, None).is_some()
+                || self.news.restored_seats.contains_key(&(former.seat().0 as u32));
+            if is_own && !knows_better
+                || config.check_not_banned(config.holder_name(former.seat())).is_err()
+            {
                 self.news.holders.insert(former);
             }
             config.seat(&former.into());
@@ -253,6 +268,13 @@ impl<'a> RestoredNews<'a> {
     pub(super) fn save_with(&self, changes: &mut Changes) -> Result<()> {
         self.own.save_news_with(changes, self.name, &self.news)
     }
+}
+
+/// A machine that has joined may have lost the only addresses of its peers with its data folder.
+fn note_addresses(own: &OwnFile, holders: &Holders, plan: &Plan) -> Result<()> {
+    let machines = holders.iter().map(|it| it.node.clone());
+    let machines = machines.filter(|it| own.joined.is_some() && !plan.strangers.has(&it.peer));
+    own.addresses.note(&own.config, addresses::Source::Heard, machines.collect())
 }
 
 /// Fails unless the archive shows that its cluster has stopped writing. This watches it until its next segment is overdue.

@@ -79,7 +79,7 @@ pub(super) fn put(bucket: &Bucket, cluster: &str, news: &News, own: Option<&Hold
 }
 
 /// The seat that the source says this machine was given. With every node stopped, nothing else can tell one that has lost
-/// its folder. If it is wrong, the machine starts as a spare and deletes the data. It fails unless the source can tell.
+/// its folder. If another knows better, it starts as a spare and deletes the data. It fails unless the source can tell.
 pub fn former_seat(source: &Source, cluster: &str, name: &str) -> Result<Option<Holder>> {
     match source {
         Source::Folder(folder) if SETTING.read(folder)?.undamaged()?.is_none() => {

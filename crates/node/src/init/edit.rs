@@ -45,7 +45,7 @@ impl Edit {
     pub fn locate(&self, credentials: &Credentials) -> Result<Config> {
         let mut own = self.own.clone();
         let banned = std::mem::take(&mut own.config.security.banned);
-        let mut config = locate_from(&own, Some(credentials))?;
+        let mut config = locate_from(&own, Some(credentials), &[])?;
         config.security.banned.extend(banned);
         Ok(config)
     }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use cluster::{Address, Config, Contact, Joined};
+use cluster::{Address, Config, Contact, Joined, News};
+use host::news::Spreader;
 use prost::Message;
 use rand::seq::SliceRandom;
 use toml_edit::{DocumentMut, value};
@@ -16,7 +17,8 @@ use toml_edit::{DocumentMut, value};
 use super::HTTP_PASSWORD_FILE;
 use crate::certificates::{self, write_file};
 use crate::net::tls::PeerTls;
-use crate::news::message::Ask;
+use crate::news::addresses::{Addresses, Source};
+use crate::news::message::{Answer, Ask};
 use crate::news::{OwnFile, link, locate_from};
 use crate::transfer::message::{read, write};
 
@@ -62,10 +64,10 @@ struct Pems {
 }
 
 impl Invitation {
-    /// It changes no file, and the cluster need not run.
-    pub fn issue(self, path: &Path) -> Result<Token> {
+    /// It notes the address beside the cluster file, or tells `warn` why it cannot. The cluster need not run.
+    pub fn issue(self, path: &Path, warn: impl FnOnce(anyhow::Error)) -> Result<Token> {
         let own = OwnFile::read(path)?;
-        let config = locate_from(&own, None)?;
+        let config = locate_from(&own, None, &[])?;
         let node = self.contact(&config)?;
         let read = |path: &Path| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
@@ -84,12 +86,14 @@ impl Invitation {
             let address = |it| config.dial_contact(&node.region, it).clone();
             peers.extend(some.map(|it| (it.name.clone(), address(it))));
         }
+        let tls = tls.transpose()?;
+        own.addresses.note(&own.config, Source::Invited, vec![node.clone()]).unwrap_or_else(warn);
         let invited = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
         Ok(Token {
             http_password: config.security.http_password_file.as_deref().map(read).transpose()?,
             cluster: config.cluster,
             spare: Joined { invited, node },
-            tls: tls.transpose()?,
+            tls,
             peers,
         })
     }
@@ -161,7 +165,11 @@ impl Token {
             );
             return Ok(path);
         }
-        let mut file: DocumentMut = self.fetch_file(self.write_secrets(folder)?)?.parse()?;
+        let (text, news) = self.fetch(self.write_secrets(folder)?)?;
+        let (mut file, own) = (text.parse::<DocumentMut>()?, Config::parse(&text)?);
+        let mut running = own.clone();
+        running.take_in(&news);
+        Addresses::beside(&path, &own).note(&own, Source::Heard, running.expected_contacts())?;
         if self.tls.is_some() {
             file["security"]["certificates"] = value(CERTIFICATES);
         }
@@ -202,22 +210,32 @@ impl Token {
         Ok(config)
     }
 
-    fn fetch_file(&self, config: Config) -> Result<String> {
+    /// The file in force, and the news, which has the machines that are in no file.
+    fn fetch(&self, config: Config) -> Result<(String, News)> {
         let (tls, (sender, outcomes)) = (PeerTls::load(&config, self.name())?, mpsc::channel());
         for (name, peer) in self.peers.clone() {
             let (config, tls, sender) = (config.clone(), tls.clone(), sender.clone());
             let (from, to) =
                 (self.spare.node.clone(), Contact { name, peer, ..Contact::default() });
             std::thread::spawn(move || {
-                let file = link::dial(&config, tls.as_ref(), &from, &to)
-                    .and_then(|mut link| link::ask(&mut link, Ask::File(()))?.into_file());
+                let file = link::dial(&config, tls.as_ref(), &from, &to).and_then(|mut link| {
+                    let file = link::ask(&mut link, Ask::File(()))?.into_file()?;
+                    let mut spreader = Spreader::new(from.name.clone(), News::default(), 0);
+                    match link::ask(&mut link, Ask::Note(spreader.first_note()))?
+                        .unless_refusal()?
+                    {
+                        Answer::Note(note) => _ = spreader.handle_note(Duration::ZERO, note),
+                        other => bail!("it answered {other:?}"),
+                    }
+                    Ok((file.text, News::clone(spreader.news())))
+                });
                 _ = sender.send(file.map_err(|why| format!("{} at {}: {why:#}", to.name, to.peer)));
             });
         }
         drop(sender);
         let mut problems = Vec::new();
         let file = outcomes.iter().find_map(|it| it.map_err(|why| problems.push(why)).ok());
-        Ok(file.with_context(|| format!("no node lets it join\n  {}", problems.join("\n  ")))?.text)
+        file.with_context(|| format!("no node lets it join\n  {}", problems.join("\n  ")))
     }
 }
 

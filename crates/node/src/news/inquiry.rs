@@ -64,7 +64,7 @@ fn ask_peers(
     spreader: &mut Spreader,
 ) -> Result<()> {
     let Some((me, _)) = config.listed(name) else { return Ok(()) };
-    let mut unasked = config.contacts();
+    let mut unasked = [config.contacts(), own.leads(config)].concat();
     unasked.retain(|it| config.check_not_banned(&it.name).is_ok());
     unasked.shuffle(&mut rand::rng());
     let (dialler, (sender, answers)) = (Arc::new((config.clone(), tls, me)), mpsc::channel());

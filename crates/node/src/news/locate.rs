@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use resp::Reply;
 
 use super::OwnFile;
+use super::addresses::Source;
 use crate::http::{SURVEY_TIMEOUT, ask_any};
 use crate::redis_client::{self, Credentials, is_about_login};
 
@@ -34,21 +35,29 @@ struct Public {
 ///
 /// It asks only at HTTP ports, so it is for the subcommands that can do nothing without those.
 pub fn locate(path: &Path) -> Result<Config> {
-    locate_from(&OwnFile::read(path)?, None)
+    locate_named(path, None, &[])
 }
 
-/// The same for a subcommand that logs in. If too few machines answer at their HTTP ports, it asks at client ports.
-pub fn locate_as(path: &Path, credentials: &Credentials) -> Result<Config> {
-    locate_from(&OwnFile::read(path)?, Some(credentials))
+/// With a login, it asks at client ports if too few machines answer at their HTTP ports. It asks on while it knows no
+/// machine or region by one of the `names`, since few may have heard of a spare that has just joined.
+pub fn locate_named(path: &Path, login: Option<&Credentials>, names: &[String]) -> Result<Config> {
+    locate_from(&OwnFile::read(path)?, login, names)
 }
 
-pub(crate) fn locate_from(own: &OwnFile, credentials: Option<&Credentials>) -> Result<Config> {
-    let mut search = Search { own, found: Public::default(), heard: Vec::new() };
+pub(crate) fn locate_from(
+    own: &OwnFile,
+    credentials: Option<&Credentials>,
+    names: &[String],
+) -> Result<Config> {
+    let mut search = Search { own, names, found: Public::default(), heard: Vec::new() };
     search.ask_at_http_ports()?;
     if let Some(credentials) = credentials {
         search.ask_at_client_ports(credentials)?;
     }
-    update(own, &search.found)
+    let config = update(own, &search.found)?;
+    // The file's folder need not be writable.
+    _ = own.addresses.note(&own.config, Source::Heard, config.expected_contacts());
+    Ok(config)
 }
 
 fn update(own: &OwnFile, found: &Public) -> Result<Config> {
@@ -59,10 +68,11 @@ fn update(own: &OwnFile, found: &Public) -> Result<Config> {
     config.backup = own.config.backup.clone();
     config.security.banned.extend_from_slice(&own.config.security.banned);
     config.security.client_tls = own.config.security.client_tls;
-    let hosts = |it: &Config| {
-        BTreeSet::from_iter(it.contacts().iter().map(|it| it.client.host().to_owned()))
+    let hosts = |machines: [Vec<Contact>; 2]| {
+        BTreeSet::from_iter(machines.concat().iter().map(|it| it.client.host().to_owned()))
     };
-    config.hosts_by_hearsay = &hosts(&config) - &hosts(&own.config);
+    config.hosts_by_hearsay = &hosts([config.contacts(), own.addresses.beyond(&config)])
+        - &hosts([own.config.contacts(), own.addresses.invited().cloned().collect()]);
     config.users = own.config.users.clone();
     Ok(config)
 }
@@ -78,6 +88,7 @@ pub(super) fn are_enough(own: &OwnFile, news: &News, heard: &[Contact]) -> bool 
 
 struct Search<'a> {
     own: &'a OwnFile,
+    names: &'a [String],
     /// All that the machines in `heard` have told.
     found: Public,
     heard: Vec<Contact>,
@@ -85,7 +96,11 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn has_enough(&self) -> bool {
-        are_enough(self.own, &self.found.news, &self.heard)
+        let is_known = |name: &String| {
+            let known = self.own.in_force(None, &self.found.news).map(|it| it.1.contacts());
+            known.is_ok_and(|it| it.iter().any(|it| it.name == *name || it.region == *name))
+        };
+        are_enough(self.own, &self.found.news, &self.heard) && self.names.iter().all(is_known)
     }
 
     fn take_in(&mut self, machine: &Contact, answer: &[u8]) {
@@ -100,7 +115,8 @@ impl Search<'_> {
     }
 
     fn ask_at_http_ports(&mut self) -> Result<()> {
-        let mut machines = self.own.config.contacts();
+        let OwnFile { config, addresses, .. } = self.own;
+        let mut machines = [config.contacts(), addresses.beyond(config)].concat();
         machines.shuffle(&mut rand::rng());
         let addresses = machines.iter().filter_map(|it| it.http.clone()).collect();
         let asked = ask_any(&self.own.config, addresses, "/news", |address, body| {
@@ -110,22 +126,29 @@ impl Search<'_> {
         asked.map(drop)
     }
 
-    /// Each round asks one machine of each region, also of those that it has only just learnt of.
+    /// Each round asks two machines of each region: one that the file or the news lists, and the latest of the others.
     fn ask_at_client_ports(&mut self, credentials: &Credentials) -> Result<()> {
-        let mut asked = BTreeSet::from_iter(self.heard.iter().map(|it| it.name.clone()));
+        let mut asked = BTreeSet::from_iter(self.heard.iter().map(|it| it.client.clone()));
         let began = Instant::now();
         while !self.has_enough() && began.elapsed() < 2 * SURVEY_TIMEOUT {
             let config = Arc::new(update(self.own, &self.found)?);
-            let mut unasked = config.contacts();
-            unasked.retain(|it| !asked.contains(&it.name));
-            unasked.shuffle(&mut rand::rng());
-            let round = BTreeMap::from_iter(unasked.into_iter().map(|it| (it.region.clone(), it)));
+            let (mut listed, mut round) = (config.contacts(), BTreeMap::new());
+            listed.shuffle(&mut rand::rng());
+            // The others take no clients.
+            listed.sort_by_key(|it| config.seat_of(&it.name, None).is_none());
+            for (kind, machines) in
+                [listed, self.own.addresses.beyond(&config)].into_iter().enumerate()
+            {
+                for machine in machines.into_iter().filter(|it| !asked.contains(&it.client)) {
+                    round.entry((kind, machine.region.clone())).or_insert(machine);
+                }
+            }
             if round.is_empty() {
                 break;
             }
             let (sender, answers) = mpsc::channel();
             for machine in round.into_values() {
-                asked.insert(machine.name.clone());
+                asked.insert(machine.client.clone());
                 let (config, credentials, sender) =
                     (config.clone(), credentials.clone(), sender.clone());
                 thread::Builder::new().name("news-call".into()).spawn(move || {

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Config, Edition, Joined, News, Spare};
+use cluster::{Config, Contact, Edition, Joined, News, Spare};
 use prost::Message;
 use store::{Changes, Folder, FolderError};
 use tracing::warn;
 
+use super::addresses::Addresses;
 use crate::passwords::check_hashes;
 use crate::small_file::{self, Found, SmallFile, decode, encode};
 
@@ -29,6 +30,7 @@ pub struct OwnFile {
     pub config: Config,
     /// If the machine has joined with a token, its cluster file does not list it. A file beside that does.
     pub joined: Option<Joined>,
+    pub addresses: Addresses,
 }
 
 #[derive(Message)]
@@ -103,7 +105,14 @@ impl OwnFile {
         if let Some(it) = joined.as_ref().filter(|it| config.listed(&it.node.name).is_none()) {
             config.spares.push(Spare::new(it.node.clone(), path.with_file_name("data")));
         }
-        Ok(OwnFile { path: path.into(), text, config, joined })
+        let addresses = Addresses::beside(path, &config);
+        Ok(OwnFile { path: path.into(), text, config, joined, addresses })
+    }
+
+    /// The machines that this one may call besides those that it `knows`. One that its file lists needs none, since
+    /// all others have its address.
+    pub fn leads(&self, knows: &Config) -> Vec<Contact> {
+        self.joined.as_ref().map(|_| self.addresses.beyond(knows)).unwrap_or_default()
     }
 
     pub fn save_joined(path: &Path, joined: &Joined) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::{env, process};
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, Result};
 use node::init::{Invitation, Token, joined_in};
 
@@ -59,7 +59,13 @@ pub struct Join {
 impl Invite {
     pub fn run(self) -> Result<()> {
         let Invite { cluster, region, host, port, name, .. } = self;
-        println!("{}", Invitation { name, region, host, port }.issue(&cluster.path())?.reveal());
+        let warn = |why| {
+            eprintln!(
+                "warning: {why:#}, so this file finds the cluster only while a machine that it lists runs."
+            )
+        };
+        let token = Invitation { name, region, host, port }.issue(&cluster.path(), warn)?;
+        println!("{}", token.reveal());
         Ok(())
     }
 }

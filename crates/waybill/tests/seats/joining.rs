@@ -8,7 +8,7 @@ use super::*;
 use crate::common::watching::get;
 
 /// The process of a spare that has joined, which ends when this is dropped.
-struct Joined(Child);
+pub struct Joined(Child);
 
 impl Joined {
     fn command(cluster: &TestCluster, folder: &str, token: Option<&str>) -> Command {
@@ -19,8 +19,12 @@ impl Joined {
     }
 
     fn start(cluster: &TestCluster, token: Option<&str>) -> Joined {
-        let log = File::options().create(true).append(true).open(cluster.log_path("new")).unwrap();
-        Joined(Joined::command(cluster, "new", token).stderr(log).spawn().unwrap())
+        Joined::start_in(cluster, "new", token)
+    }
+
+    pub fn start_in(cluster: &TestCluster, folder: &str, token: Option<&str>) -> Joined {
+        let log = File::options().create(true).append(true).open(cluster.log_path(folder)).unwrap();
+        Joined(Joined::command(cluster, folder, token).stderr(log).spawn().unwrap())
     }
 }
 
@@ -50,11 +54,6 @@ fn a_spare_joins_with_a_token_takes_a_seat_and_can_be_banned() {
         let name = find(&cluster, "the spare", |it| it["state"] == "spare");
         let line = fs::read_to_string(format!("/proc/{}/cmdline", joined.0.id())).unwrap();
         assert!(!line.contains(&token[..80]));
-        // A subcommand asks only two regions, which may be the last to hear of the spare.
-        for node in cluster.nodes().unwrap() {
-            let has_heard = || get(&cluster, &node.name, "/news").1.contains(&name).then_some(());
-            eventually("every node to hear of the spare", has_heard);
-        }
         operator.runs(&format!("certify --name {name}"), 0, "Wrote");
         cluster.kill("eu-1").unwrap();
         assert_eq!(successor(&cluster, "eu-1"), name);

@@ -9,6 +9,7 @@ mod log_only;
 mod planning;
 mod queue;
 mod rehearsing;
+mod renewed;
 mod restarting;
 mod restoring;
 mod rivals;

@@ -61,6 +61,39 @@ fn drained_nodes_that_kept_their_folders_tell_a_restored_cluster_who_followed_th
 }
 
 #[test]
+fn restored_spares_take_their_seats_though_no_machine_remembers_them() {
+    let cluster = start(1, 1, NEVER);
+    assert_eq!(call(&mut cluster.patient("ap-0"), "RPUSH jobs kept"), Reply::Integer(1));
+    for name in ["us-east-0", "us-west-0", "eu-0"] {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {name}"));
+    }
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    // The spare of eu is gone, so its seat goes back to its first machine.
+    let holders = "us-east-spare-0,us-west-spare-0,eu-0,ap-0";
+    restore_on_empty_disks(&cluster, holders);
+    cluster.start(holders).unwrap();
+    for name in holders.split(',') {
+        let read = || cluster.connect(name).ok()?.call_ok(&["LLEN", "jobs"]).ok();
+        assert_eq!(eventually("a read", read), Reply::Integer(1));
+    }
+}
+
+#[test]
+fn a_gateway_needs_no_restore_and_brings_back_no_later_file() {
+    let cluster = TestCluster::start_with(1, |it| it.gateways = Some(1));
+    call(&mut cluster.patient("ap-0"), "RPUSH jobs kept");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    Operator::named(&cluster, "own").set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    restore_on_empty_disks(&cluster, "us-east-0,us-west-0,eu-0,ap-0");
+    assert!(succeeds(&cluster, "restore --name eu-gateway-0 --from whole").contains("no data"));
+    cluster.start("all").unwrap();
+    eventually("one file", || nodes(&cluster).iter().all(|it| it["revision"] == 1).then_some(()));
+    let read = || cluster.connect("eu-gateway-0").ok()?.call_ok(&["LLEN", "jobs"]).ok();
+    assert_eq!(eventually("a read", read), Reply::Integer(1));
+}
+
+#[test]
 fn spares_get_the_file_that_was_copied_to_the_restored_hosts() {
     let cluster = start(1, 1, NEVER);
     // The nodes share one file, so `first` stands for that of a spare's own host.
