@@ -1,8 +1,8 @@
-# Held writes are refused at the heal
+# Held writes were refused at the heal
 
-**Open, and worse than it was.** Found by an independent test of the limits. It has no `known_bug_` test, and `scripts/collapses heal` shows it.
+**Fixed.** Found by an independent test of the limits. `scripts/collapses heal` shows it.
 
-**How it shows.** ap is cut off for 30 s, and holds 2.7 million small writes. After the heal some get `TRYAGAIN`, though their hold has 900 s to go. Nothing is lost, and nothing that was refused is applied.
+**How it showed.** ap is cut off for 30 s, and holds 2.7 million small writes. After the heal some got `TRYAGAIN`, though their hold had 900 s to go. Nothing was lost, and nothing that was refused was applied.
 
 | Build | Writes refused, in each run on five cores | The slowest pop elsewhere, ms |
 |---|---|---|
@@ -13,6 +13,26 @@
 | `3026488c` | 632,000 to 830,000, in four runs | 611 to 764 |
 | The same without `4a095fc9` | 688,000 and 812,000 | 708 to 823 |
 
-**Cause.** The first errors say that "a replica failed or was too busy, and later commands of this pipeline have already taken effect". The rest stand behind those.
-We guessed that gateways left the lagging replica, but it is no better without that rule. It grew in one of the six commits after `d7ead79d`.
-The suspects are `c7652748`, whose window ignores its node's own stalls and so may send more than the replica takes, and `36cf821a`, which applies in slices. Both mend [starved and busy replicas](../slices.md), so neither has been undone.
+`36cf821a` was clean and `c7652748` was not, in one run each.
+
+**Cause.** The errors blamed a replica that "failed or was too busy". We guessed that gateways left a lagging replica, and then that they sent it more than it could take. Both were wrong.
+A trace of every rejection, change of replica and change of term showed that no lane closed. Instead 39 [reservations](../runs-across-shards.md) lapsed, because **the gateway took over 180 ms to put a run together**.
+A run that is rejected in one shard and applied in the other leaves a hole, and the rest of each pipeline stands behind that.
+
+- A run had no bound but the write windows, which stood at 8 MB, or 50,000 writes, for each shard.
+- `c7652748` lets a window leave out its node's late turns. Here the window's own size made them late, so it grew further. That made an old bug common.
+- The pace of held writes was no limit. Quotas were booked seconds ahead, and all that had come due began together.
+
+**Fix.** The window is unchanged.
+
+- All connections of a round share a run of 8,192 commands. That also bounds how far they look ahead, which had taken 18% of a draining gateway's time.
+- A quota begins only if those before it have really left, so a late turn lets in 25 ms' worth at most. The pace counts bytes too, and falls with the square of the shard's queue, from 40 ms to a 25th at 200 ms.
+- A replica's own long turns do not use up a reservation, which lasts for at least three of them.
+
+Afterwards no reservation lapsed, and no write was refused for the drain, at a load of 75 on 32 cores.
+
+**Cost.** Held writes drain more slowly where commits queue: at 5,000 a second for each gateway, or 1.3 MB, at the least.
+
+**What is left.** A run that is on its way *as the cut begins* can be saved in one shard and not in the other. That refused 11,679 writes in the same run. The other regions have by then read the later writes without the earlier ones, so those can only be refused or misordered.
+
+**Tests.** `a_run_is_no_larger_for_more_connections_or_a_wider_window`, `a_reservation_lapses_if_its_gateway_is_late_but_not_if_its_replica_is`, and those in `pacing.rs`.

@@ -130,10 +130,12 @@ impl Scheduler {
     }
 
     /// Makes the clients that want a round, and that `joins` accepts, the members of a new one.
-    pub fn start_round(&mut self, mut joins: impl FnMut(ClientId) -> bool) {
+    /// That is also told how many want one.
+    pub fn start_round(&mut self, mut joins: impl FnMut(ClientId, usize) -> bool) {
+        let count = self.want_round.len();
         for id in std::mem::take(&mut self.want_round) {
             // Otherwise something has changed since it asked, and it must find out what.
-            if joins(id) { self.in_round.push(id) } else { self.wake(id) }
+            if joins(id, count) { self.in_round.push(id) } else { self.wake(id) }
         }
     }
 

@@ -87,6 +87,33 @@ fn a_healthy_shard_takes_writes_while_a_far_one_is_being_reserved() {
     assert_eq!(rig.requests(), [(FAR, "run"), (NEAR[1], "run")]);
 }
 
+/// A run of whole windows took longer to send than its reservations lasted, and so ran in only one of its shards.
+#[test]
+fn a_run_is_no_larger_for_more_connections_or_a_wider_window() {
+    let mut rig = Rig::new();
+    let loader = rig.client();
+    for seq in 1..8 {
+        for (replica, key) in NEAR.into_iter().zip([FIRST, SECOND]) {
+            rig.send(loader, &format!("SET {key} {}\r\n", "v".repeat(60_000)));
+            rig.wait(loader, 1);
+            rig.count(replica, seq);
+        }
+    }
+    let pipeline = format!("INCR {FIRST}\r\nINCR {SECOND}\r\n").repeat(200);
+    for _ in 0..100 {
+        let client = rig.client();
+        rig.send(client, &pipeline);
+    }
+    rig.wait(loader, 2);
+    for replica in NEAR {
+        rig.respond(replica, Response::Reserved(Reservation { round: 1, time: Time::ZERO }));
+    }
+    rig.wait(loader, 1);
+    let run = rig.submits.iter().filter(|it| it.1.at.is_some());
+    let ops: usize = run.map(|it| wire::split_ops(&it.1.batch.whole_ops()).count()).sum();
+    assert!((4000..9000).contains(&ops), "{ops}");
+}
+
 /// The far lane stalls for what the lead lacks of the trip. Only a near shard is worth that.
 #[test]
 fn a_region_with_no_near_shard_reserves_a_whole_trip_ahead() {
