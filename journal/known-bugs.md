@@ -21,7 +21,7 @@ Four of those for gateways at first saw only one, since their flood ended each b
 
 A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole. No default seeds beyond those of the tests have run on it.
 
-Seed 7420004, with `--only --whole-jobs --weather calm`, gave a `FLUSHALL` an `UNKNOWN` on `9ebec88d`, and passes on `c9ae3623`. It looks like the known case of a job in doubt amid a pipeline, and is not traced.
+Seed 7420004, with `--only --whole-jobs --weather calm`, gave a `FLUSHALL` an `UNKNOWN` on `9ebec88d`, and passes on `c9ae3623`. [A write had passed it](bugs/write-passed-a-flush.md).
 
 ## Default seeds after release 0.2.0
 

@@ -155,9 +155,20 @@ fn other_replicas_are_dialled_as_soon_as_the_nearest_is_leaving() {
 
 /// A client whose `FLUSHALL` is on its way to both shards.
 fn flushing() -> (Rig, ClientId) {
+    flushing_ahead_of("")
+}
+
+fn confirm_flush(rig: &mut Rig, replica: ReplicaId, seq: u64, time: u64) {
+    let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(5)]);
+    let (time, replies) = (Time::from_nanos(time), "+OK\r\n".into());
+    let outcomes = Outcomes { number: seq, first, time, codes, replies, ..Outcomes::default() };
+    rig.respond(replica, Response::Outcomes(outcomes));
+}
+
+fn flushing_ahead_of(rest: &str) -> (Rig, ClientId) {
     let mut rig = Rig::new();
     let client = rig.client();
-    rig.send(client, "FLUSHALL\r\n");
+    rig.send(client, &format!("FLUSHALL\r\n{rest}"));
     assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "reserve")));
     for replica in NEAR {
         rig.respond(
@@ -177,19 +188,28 @@ fn no_write_passes_a_flush_that_its_shard_has_voided_while_another_is_awaited() 
     assert_eq!(rig.requests(), []);
 }
 
+/// The second shard has a hold of which the gateway has had no notice yet.
+#[test]
+fn a_flush_that_one_shard_turns_away_ends_there_before_the_next_write_leaves() {
+    let (mut rig, client) = flushing_ahead_of(&format!("INCR {FIRST}\r\n"));
+    confirm_flush(&mut rig, NEAR[0], 1, 11);
+    rig.tell(NEAR[1], 1, 1, Outcome::Void);
+    assert_eq!(rig.requests(), NEAR.map(|replica| (replica, "reserve")));
+    for replica in NEAR {
+        let reservation = Reservation { round: 2, time: Time::from_nanos(19) };
+        rig.respond(replica, Response::Reserved(reservation));
+    }
+    let requests = rig.requests();
+    assert!(requests.contains(&(NEAR[1], "run")) && !requests.contains(&(NEAR[0], "run")));
+    confirm_flush(&mut rig, NEAR[1], 2, 20);
+    assert_eq!(rig.wait(client, 10), ["+OK"]);
+    assert!(rig.submits.iter().any(|(_, it)| it.batch.ops.ends_with(FIRST.as_bytes())));
+}
+
 #[test]
 fn a_flush_that_one_shard_has_run_is_not_called_refused() {
     let (mut rig, client) = flushing();
-    let (first, codes) = (OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(5)]);
-    let outcomes = Outcomes {
-        number: 1,
-        first,
-        time: Time::from_nanos(11),
-        codes,
-        replies: "+OK\r\n".into(),
-        ..Outcomes::default()
-    };
-    rig.respond(NEAR[0], Response::Outcomes(outcomes));
+    confirm_flush(&mut rig, NEAR[0], 1, 11);
     // Until it is too late to send the other shard's part again.
     assert!(rig.wait(client, 1100).is_empty());
     rig.tell(NEAR[1], 1, 1, Outcome::Void);
@@ -221,13 +241,7 @@ fn no_two_processes_give_their_runs_one_time_though_one_has_replaced_the_other()
 /// The news names the time of the `previous` change too.
 fn replies_to_a_late_flush(previous: Time) -> Vec<String> {
     let (mut rig, client) = flushing();
-    let succeed = |rig: &mut Rig, replica, seq, time| {
-        let (first, codes) = (OpId { seq, index: 0 }, vec![Outcome::Replied.code(5)]);
-        let (time, replies) = (Time::from_nanos(time), "+OK\r\n".into());
-        let outcomes = Outcomes { number: seq, first, time, codes, replies, ..Outcomes::default() };
-        rig.respond(replica, Response::Outcomes(outcomes));
-    };
-    succeed(&mut rig, NEAR[0], 1, 11);
+    confirm_flush(&mut rig, NEAR[0], 1, 11);
     rig.tell(NEAR[1], 1, 1, Outcome::Void);
     assert_eq!(rig.requests(), [(NEAR[1], "reserve")]);
     rig.respond(NEAR[1], Response::Reserved(Reservation { round: 2, time: Time::from_nanos(19) }));
@@ -237,7 +251,7 @@ fn replies_to_a_late_flush(previous: Time) -> Vec<String> {
     let last_change = Some(wire::SlotChange { at: as_of, previous });
     let holdings = wire::Holdings { as_of, owned, last_change, ..Default::default() };
     rig.respond(NEAR[1], Response::Holdings(holdings));
-    succeed(&mut rig, NEAR[1], 2, 20);
+    confirm_flush(&mut rig, NEAR[1], 2, 20);
     let replies = rig.wait(client, 350);
     assert_eq!(replies.len(), 1);
     replies

@@ -1,0 +1,14 @@
+# A write passed a flush, which then got `UNKNOWN` with no fault
+
+**Fixed.** Found by the simulator: seed 7420004 with `--only --whole-jobs --weather calm` on `9ebec88d`, and seed 78000149.
+
+**How it showed.** A pipeline had `FLUSHALL` and then writes. The flush got `UNKNOWN`, and a write behind it succeeded.
+
+**Cause.** The trace shows the flush and three later writes leaving as one run. One shard did not run its part, as happens amid bookings, and another ran the writes. To send the part again would have put it behind them.
+A gateway held writes back only if it had notice of a hold, and a notice can be on its way.
+
+**Fix.** Nothing is logged behind a write for several whole shards until that has its answer. This needs no notice.
+
+**Cost.** A pipeline takes one more commit for each `FLUSHALL`, `FLUSHDB` or other write to all shards that has commands behind it. The judge of answer times already allowed that.
+
+**Test.** `a_flush_that_one_shard_turns_away_ends_there_before_the_next_write_leaves`. The seed takes another course on later builds, where 80 seeds with its flags passed before this fix too.
