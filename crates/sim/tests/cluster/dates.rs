@@ -248,3 +248,18 @@ fn known_bug_a_correction_of_all_wall_clocks_moves_a_given_date() {
     scene.wait(20_000);
     assert_eq!(scene.ask(0, "PEXPIRETIME key"), DATE, "the date has moved");
 }
+
+/// It sees what it would see if its neighbour had died, and all wall clocks had been put right.
+#[test]
+#[should_panic(expected = "the calendar has followed one clock")]
+fn known_bug_one_of_two_nodes_that_cannot_hear_the_other_goes_by_its_own_wall_clock() {
+    let mut scene = Scene::new(Plan::new(2, 1));
+    let key = format!("{}key", scene.0.plan().tags(0).next().unwrap());
+    scene.begin(0, &key);
+    let date = scene.ask(0, &format!("PEXPIRETIME {key}"));
+    scene.0.cut(1, 0);
+    scene.0.skew(0, 270);
+    scene.wait(20_000);
+    let moved = scene.ask(0, &format!("PEXPIRETIME {key}"));
+    assert_eq!(moved, date, "the calendar has followed one clock");
+}

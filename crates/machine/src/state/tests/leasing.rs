@@ -122,6 +122,21 @@ fn a_round_token_of_an_earlier_level_stays_valid() {
     assert_error(rig.run(&format!("WB.DONE t {token}")), "STALE ");
 }
 
+/// The rightful holder of the first job sends the same bytes.
+#[test]
+#[should_panic(expected = "it has finished another job")]
+fn known_bug_a_rounded_token_meets_a_round_one_of_an_earlier_level() {
+    let (mut rig, round) = (with_long_tokens(), 1_700_000_000_000_100u64);
+    for token in [round, round + 1] {
+        rig.run(&format!("XADD t {token}-0 item job"));
+    }
+    rig.run("XGROUP CREATE t wb.leases 0");
+    rig.run("XREADGROUP GROUP wb.leases taken STREAMS t >");
+    let rounded = format!("cjson.decode(cjson.encode({}))", round + 1);
+    let source = format!("return redis.call('WB.DONE', 't', {rounded})");
+    assert_ne!(rig.run_op(super::scripts::eval(&source)), Reply::OK, "it has finished another job");
+}
+
 #[test]
 fn the_leases_of_a_reply_are_handed_back_by_their_own_tokens() {
     let mut rig = with_long_tokens();
