@@ -19,8 +19,7 @@ The reads of one turn share their order time, so a whole pipeline of such script
 **[An attempt](../trials/own-time-for-reads.patch) failed.** Each replica gave every such script a microsecond more than the last. But a pipeline's reads do not run in their order, since one may wait for a write to its key.
 An independent test then saw `TIME` go backward on one connection, in 155 of 62,407 scripts, and in none of 68,314 without the change. That is worse than a shared time, so it was taken out.
 
-**Under heavy load `TIME` can go backward without it too.** That test saw it in 3 of 136,000 pipelined scripts, and in 19 of 106,000 with slow links inside the region. The cause was read, and not traced.
-An answer says from when to when its keys held, and a gateway repeats one that is outdated. That span ignores `TIME`. An answer that used it would have to hold only at that time, and its repeats would have to converge. `known_bug_a_script_that_has_read_an_earlier_time_is_not_outdated` shows the span.
+Under heavy load `TIME` went backward without it too, which [is fixed](time-of-reading-scripts-went-backward.md).
 
 | Other option | Why not |
 |---|---|

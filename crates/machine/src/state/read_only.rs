@@ -34,6 +34,6 @@ impl State {
             replies.push(reading.reply);
         }
         let reply = meter.check().map_or_else(|it| meter.reply_for(it), |()| Reply::Array(replies));
-        Reading { reply, stamp, expires, is_repeatable, work: meter.work() }
+        Reading { reply, stamp, expires, is_repeatable, told_time: None, work: meter.work() }
     }
 }

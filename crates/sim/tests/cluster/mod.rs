@@ -72,6 +72,7 @@ mod returns;
 mod scene;
 mod script;
 pub mod script_behind_oom;
+pub mod script_times;
 mod seeds;
 mod set_back_clocks;
 mod shrinking;

@@ -226,19 +226,6 @@ fn known_bug_scripts_that_change_nothing_share_their_time() {
     assert_ne!(first, second, "they share a time");
 }
 
-/// A gateway repeats a pipelined read only if its answer ends before the time that an earlier one has shown.
-#[test]
-#[should_panic(expected = "its answer passes for as late")]
-fn known_bug_a_script_that_has_read_an_earlier_time_is_not_outdated() {
-    let mut rig = Rig::new();
-    rig.run("SET key value");
-    let now = scripting(&["eval_ro", "return redis.call('TIME')", "0"]);
-    let [later, earlier] =
-        [rig.time + SECOND, rig.time].map(|time| rig.state.read(Database::ZERO, &now, time, 0));
-    assert_ne!(earlier.reply, later.reply);
-    assert!(earlier.expires <= later.stamp, "its answer passes for as late");
-}
-
 /// The results are those of Redis 7.0 and 8.8.
 #[test]
 fn bit_reads_large_numbers_as_redis_does() {
