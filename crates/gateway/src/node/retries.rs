@@ -81,7 +81,8 @@ fn name_of(plan: &Plan) -> Option<u64> {
         && let Ok((Op::Once(once, _), _)) = Op::decode(request.clone())
     {
         // A put-back always has the same id, and goes by the history for older tries.
-        return once.settled_record().is_none().then(|| wire::Screen::hash(&once.id));
+        let settles = once.settled_record().is_some() || once.without_look().is_some();
+        return (!settles).then(|| wire::Screen::hash(&once.id));
     }
     // Tries may differ in their screens.
     Some(wire::Screen::hash(&Op::with_screen(request, &wire::Screen::default())))

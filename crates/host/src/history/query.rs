@@ -176,6 +176,9 @@ pub struct Found {
     pub(super) outages: Vec<Span>,
     #[prost(message, repeated, tag = "22")]
     pub lone_takes: Vec<LoneTakes>,
+    /// Its shard knows [`wire::Once::id_to_settle_as_of`].
+    #[prost(bool, tag = "23")]
+    pub dates_put_backs: bool,
 }
 
 /// A [`keyspace::history::Event::Settled`], and the id of its own record.

@@ -62,6 +62,7 @@ impl History {
         if let Some(&View { snapshot: Snapshot { ref tables, .. }, now, is_behind }) = view {
             (through, found.now, found.is_behind) = (tables.stamp, now, is_behind);
             found.calendar = tables.calendar();
+            found.dates_put_backs = tables.levels.in_force().reaches(replica::Level::FOURTH);
             found.owned = tables.moves.owned().clone();
             found.owned_since = tables.moves.owned_since();
             let closed = tables.moves.owners().map().shards_in(ShardState::Closed);

@@ -286,6 +286,7 @@ impl State {
             }
             let removal = removal_hash(context.database, key, &entry.item, entry.removal_time());
             context.carried.history.note_settled(key, removal);
+            self.note_requeue(removal, slot_of_qualified(listed));
         }
         if context.undo.is_none() {
             context.meter.commit();

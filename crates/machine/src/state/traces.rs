@@ -14,6 +14,7 @@ use timestamp::Time;
 use wire::Malformed;
 
 use super::once::{Identity, OnceId, OnceRecord, OnceTable, SavedOnceTable, ShortDigest};
+use crate::Rule;
 
 const LIFE: Duration = Level::THIRD.lifetimes().trace();
 
@@ -26,6 +27,8 @@ pub struct Traces {
     complete_after: Time,
     /// Until then, ids leave traces too.
     outage_ends: Time,
+    /// When an author last heard all its peers. From level 4.
+    all_heard: Option<Time>,
     /// The bound of the envelope that is being applied.
     most_bytes: usize,
 }
@@ -38,6 +41,8 @@ pub struct SavedTraces {
     complete_after: Time,
     #[prost(message, required, tag = "3")]
     outage_ends: Time,
+    #[prost(message, optional, tag = "4")]
+    all_heard: Option<Time>,
 }
 
 impl Traces {
@@ -48,8 +53,13 @@ impl Traces {
     pub fn begin_envelope(&mut self, age: Time, level: Level, payload: &crate::payload::Payload) {
         let share = payload.memory_limit.map_or(usize::MAX, |it| it as usize / 8);
         self.most_bytes = share.min(level.limits().trace_bytes());
-        if payload.is_in_long_outage {
+        // An author knows nothing of an outage that has just ended, or that began before it started.
+        let is_long = |heard| age.since(heard) >= level.lifetimes().long_outage();
+        if payload.is_in_long_outage || self.all_heard.is_some_and(is_long) {
             self.outage_ends = age + level.lifetimes().first_retry();
+        }
+        if payload.hears_all && level.reaches(Level::FOURTH) && Rule::LogTimesOutages.is_kept() {
+            self.all_heard = Some(age);
         }
         self.records.forget_expired(age, level.limits().swept());
     }
@@ -110,16 +120,17 @@ impl Traces {
     }
 
     pub fn save(&self) -> SavedTraces {
-        let Traces { complete_after, outage_ends, .. } = *self;
-        SavedTraces { records: self.records.save(), complete_after, outage_ends }
+        let Traces { complete_after, outage_ends, all_heard, .. } = *self;
+        SavedTraces { records: self.records.save(), complete_after, outage_ends, all_heard }
     }
 
     pub fn load(saved: SavedTraces) -> Result<Traces, Malformed> {
-        let SavedTraces { records, complete_after, outage_ends } = saved;
+        let SavedTraces { records, complete_after, outage_ends, all_heard } = saved;
         Ok(Traces {
             records: OnceTable::load(records)?,
             complete_after,
             outage_ends,
+            all_heard,
             most_bytes: 0,
         })
     }

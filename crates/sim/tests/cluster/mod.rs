@@ -51,6 +51,7 @@ mod listeners;
 pub mod lives;
 mod loading;
 mod log_only;
+pub mod long_outages;
 mod long_requests;
 mod lost_jobs;
 mod moves;

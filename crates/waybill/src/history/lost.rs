@@ -133,7 +133,7 @@ impl Args {
         let meant = Vec::from_iter(outcome.lost.iter().filter(is_meant).cloned());
         if !others.is_empty() {
             let others = Vec::from_iter(others);
-            let (_, settled) = settle::records(shards, &others, Query::default())?;
+            let settled = settle::records(shards, &others, Query::default())?.settled;
             let unknown = others.iter().filter(|id| !settled.contains(id));
             outcome
                 .objections
@@ -171,13 +171,13 @@ impl Args {
         }
         let (mut lost, mut doubts) = (Vec::new(), self.doubts(&verdicts));
         if let Some((ids, scope)) = search_for_lost(&verdicts) {
-            lost = settle::records(shards, &ids, scope)?.0;
+            lost = settle::records(shards, &ids, scope)?.removals;
         }
         let mut unproven = Vec::new();
         if let Some(latest) = verdicts.unproven.rchunks(UNPROVEN_SHOWN).next() {
             let scope = Query { after: latest[0].0.previous(), ..Query::default() };
             let ids = Vec::from_iter(latest.iter().map(|it| it.1));
-            unproven = settle::records(shards, &ids, scope)?.0;
+            unproven = settle::records(shards, &ids, scope)?.removals;
         }
         let mut objections = Vec::new();
         if self.grace.is_none() && !lost.is_empty() {

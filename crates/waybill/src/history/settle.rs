@@ -3,6 +3,7 @@
 //! The write goes under a `WB.ONCE` id that names the record, and the shard notes that in its history. So an earlier
 //! attempt shows in the search that comes first, and one that overlaps this is stopped by `WB.ONCE`.
 //! The ledger is read before that search, so an entry that someone requeues meanwhile shows in one or the other.
+//! The write says when that search was, and from level 4 the shard refuses it if the item has been requeued since.
 
 use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use client::Client;
 use host::history::{Find, Found, Query, Question, Removal, Settlements};
 use resp::Reply;
-use wire::{ONCE_WINDOW, Once, RecordName};
+use wire::{ONCE_WINDOW, Once, RecordName, Time};
 
 use super::shards::Shards;
 use crate::unclaimed::{self, NEWER_VALUE, Place};
@@ -49,8 +50,17 @@ impl Settled {
     }
 }
 
-/// The records with these ids, oldest first, and the ids of the settled ones. `scope` may narrow the search.
-pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Removal>, HashSet<u64>)> {
+pub struct Records {
+    /// Oldest first.
+    pub removals: Vec<Removal>,
+    /// The ids of those that have been settled.
+    pub settled: HashSet<u64>,
+    /// The time up to which that is complete, if all shards can be told it.
+    looked: Option<Time>,
+}
+
+/// The records with these ids. `scope` may narrow the search.
+pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<Records> {
     let find = Find { ids: ids.into(), limit: u64::MAX, with_equals: true, ..Find::default() };
     let answers = shards.find(&Query { question: Some(Question::Find(find)), ..scope });
     let shortfalls = answers.shortfalls();
@@ -66,12 +76,13 @@ pub fn records(shards: &Shards, ids: &[u64], scope: Query) -> Result<(Vec<Remova
     if let Some(Removal { id, .. }) = removals.first().filter(|it| Some(it.time) <= unknown) {
         bail!("the history no longer tells whether {id:016x} has been put back");
     }
-    Ok((removals, settled))
+    let looked = answers.current().map(|it| it.dates_put_backs.then_some(it.now)).min().flatten();
+    Ok(Records { removals, settled, looked })
 }
 
 pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Result<Settled> {
     let began = SystemTime::now();
-    let (mut removals, _) = records(shards, ids, scope.clone())?;
+    let mut removals = records(shards, ids, scope.clone())?.removals;
     let found = HashSet::<u64>::from_iter(removals.iter().map(|it| it.id));
     if let Some(id) = ids.iter().find(|id| !found.contains(id)) {
         bail!("the history has no item with the id {id:016x}; nothing was changed");
@@ -90,7 +101,7 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
         keys.push((of_key, Ledger::read(&mut client, &of_key[0].key)?));
     }
     let after = removals.iter().map(|it| it.time.previous()).min().unwrap_or_default();
-    let (_, settled) = records(shards, ids, Query { after, ..scope })?;
+    let Records { settled, looked, .. } = records(shards, ids, Query { after, ..scope })?;
     let (mut now, mut blocked) = (0, Vec::new());
     // Nothing is written behind a write that has failed, so that another run keeps the order.
     client.call_ok(&["WB.WRITES", "STRICT"])?;
@@ -107,7 +118,7 @@ pub fn settle(shards: &Shards, ids: &[u64], scope: Query, how: Settlement) -> Re
         for some in open.chunks(PIPELINE) {
             let is_fresh = began.elapsed().is_ok_and(|age| age < ONCE_WINDOW / 2);
             ensure!(is_fresh, "this takes too long to be safe; run it again for the rest");
-            now += write(&mut client, some, how, &mut ledger)
+            now += write(&mut client, some, (how, looked), &mut ledger)
                 .context("not all were settled; it is safe to run this again")?;
         }
     }
@@ -131,13 +142,16 @@ fn place(removal: &Removal) -> Place {
 fn write(
     client: &mut Client,
     removals: &[&Removal],
-    how: Settlement,
+    (how, looked): (Settlement, Option<Time>),
     ledger: &mut Ledger,
 ) -> Result<usize> {
     let entries = Vec::from_iter(removals.iter().map(|it| ledger.take(it)));
     for (removal, &entry) in removals.iter().zip(&entries) {
         let Removal { id, time, index, .. } = **removal;
-        let once = ["WB.ONCE".into(), Once::id_to_settle(RecordName { id, time, index }).into()];
+        let name = RecordName { id, time, index };
+        let id = looked
+            .map_or_else(|| Once::id_to_settle(name), |it| Once::id_to_settle_as_of(name, it));
+        let once = ["WB.ONCE".into(), id.into()];
         client.queue(&[&once[..], &command(removal, how, entry)?].concat());
     }
     client.flush()?;

@@ -263,6 +263,35 @@ fn a_pop_that_was_repeated_is_one_removal_to_the_ledger_and_the_history() {
     }
 }
 
+/// The job is listed and requeued between the operator's look and the put-back. Returns how often it is then queued.
+fn copies_after_a_late_put_back() -> Reply {
+    let rig = &mut Rig::new();
+    let (Op::Once(once, args), _) = pop_once(rig) else { unreachable!() };
+    let as_of = |looked| {
+        let id = Once::id_to_settle_as_of(once.settled_record().unwrap(), looked);
+        Op::Once(Once { id: format!("\0{id}").into(), ..once.clone() }, args.clone())
+    };
+    let looked = rig.state.tables.stamp;
+    rig.doubt(1, 1);
+    rig.run("wb.requeue q 1");
+    let requeued = rig.state.tables.stamp;
+    rig.restart();
+    rig.run_op(as_of(looked));
+    rig.run_op(Op::Once(once.clone(), args.clone()));
+    let copies = rig.read("llen q");
+    // Whoever has seen the requeue means an equal item, which goes back once under either form of its id.
+    assert_eq!(rig.run_op(as_of(requeued)), Reply::Integer(2));
+    assert_eq!(rig.run_op(Op::Once(once, args)), Reply::Integer(2));
+    copies
+}
+
+#[test]
+fn a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked() {
+    assert_eq!(copies_after_a_late_put_back(), Reply::Integer(1));
+    switch::take_out([crate::Rule::RequeuesStopPutBacks]);
+    assert_eq!(copies_after_a_late_put_back(), Reply::Integer(2));
+}
+
 #[test]
 fn a_repeat_does_not_hand_out_a_job_that_the_history_has_put_back() {
     for is_doubted in [false, true] {
