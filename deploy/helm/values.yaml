@@ -22,9 +22,9 @@ regions:
 # you can run `form`, `restore` and the other commands for a stopped node. It goes on once you take it out.
 held: []
 
-# With /ready, a Service has only the nodes that can write, so that of a region which is cut off has none.
-# With /ready/reads it keeps them, and new connections can wait under a hold or read stale data.
-readiness: /ready
+# With /ready/reads, the Service of a region that is cut off keeps its nodes, so new connections can wait under a hold or read stale data.
+# With /ready it refuses them, which suits only clients that then go to another region.
+readiness: /ready/reads
 
 # Set this if `waybill init` was given --http-login.
 httpLogin: false

@@ -132,7 +132,7 @@ class Fleet:
         for region in self.addresses:
             self.start(role, region)
 
-    def kill(self, role, region):
+    def kill(self, role: str, region: str) -> None:
         process = self.processes.pop((role, region))
         try:
             os.killpg(process.pid, signal.SIGKILL)

@@ -1,27 +1,34 @@
-"""Takes RQ, Dramatiq and Celery through the faults that their set-ups are for. Each job must run exactly once."""
+"""Takes RQ, Dramatiq, Celery and Huey through the faults that their set-ups are for. Each job must run exactly once."""
 
+import json
+import os
 import random
 import re
+import signal
 import socket
 import subprocess
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from faults import ask
-from fleet import HERE, KINDS, Failure, Fleet
+from fleet import HERE, KINDS, PATIENCE, Failure, Fleet
 
 # The faults are in this region, and the producer is in the other.
 NEAR, FAR = "eu", "us-east"
-SHUTDOWN_ROUNDS = 6
+SHUTDOWN_ROUNDS, SCHEDULER_ROUNDS = 6, 3
+# A write has then left its region, and has no answer yet.
+IN_COMMIT_SECONDS = 0.04
 # RQ takes about this long over a job, so its signal comes at any step.
 RQ_JOB_SECONDS = 2.3
-HANG_SECONDS, CALM_SECONDS = 2, 6
+HANG_SECONDS, CALM_SECONDS, FULL_SECONDS = 2, 6, 15
 ROUND_SECONDS = 0.2
 # How long workers go on after the last job, in which one might run it again.
 LINGER = 10
+# Overshoots the limit by more than the workers' pops can free.
+FILL = "return redis.call('RPUSH', KEYS[1], string.rep('x', 4e6))"
 
 
 class Trial:
@@ -43,6 +50,20 @@ class Trial:
                 self.feed(ROUND_SECONDS)
         if process.returncode:
             raise Failure(f"could not {verb} {node}")
+
+    @contextmanager
+    def killing_in_commit(self, node: dict[str, str], command: bytes) -> Iterator[None]:
+        """Kills the node once it has been sent this command."""
+        processes = json.loads((self.cluster / "nodes.json").read_text())
+        pid = next(it["pid"] for it in processes if it["name"] == node["name"])
+        host, port = node["client"].split(":")
+        with socket.create_connection((host, int(port)), PATIENCE) as monitor, monitor.makefile("rb") as lines:
+            monitor.sendall(b"MONITOR\r\n")
+            yield
+            next(it for it in lines if command in it)
+            time.sleep(IN_COMMIT_SECONDS)
+            os.kill(pid, signal.SIGKILL)
+        self.fault("kill", node["name"])
 
     def wait_until_all_work(self) -> None:
         fleet, since = self.fleet, time.time()
@@ -76,14 +97,30 @@ class Trial:
                 finally:
                     process.kill()
 
-    def judge(self, requeued: str | None = None) -> None:
-        """Jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""
+    def fill_shard(self) -> None:
+        """The workers start on a backlog while another key has taken all the room."""
+        fleet = self.fleet
+        for kind in KINDS * 4:
+            fleet.submit(kind)
+        fleet.wait_for_producers()
+        while not ask(fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
+            fleet.check_alive()
+        fleet.start_everywhere("work")
+        time.sleep(FULL_SECONDS)
+        ask(fleet, "DEL", "filler")
+        self.judge()
+        for name in fleet.addresses:
+            fleet.kill("work", name)
+
+    def judge(self, requeued: str | None = None, is_unrun: Callable[[str], bool] = lambda _: True) -> None:
+        """Unrun jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""
         fleet = self.fleet
         fleet.wait_for_producers()
 
         def requeue() -> None:
             if requeued and (fields := ask(fleet, "WB.UNCLAIMED", requeued, "1").split()):
-                ask(fleet, "WB.REQUEUE", requeued, fields[0].decode())
+                verb = "WB.REQUEUE" if is_unrun(fields[1].decode()) else "WB.DROP"
+                ask(fleet, verb, requeued, fields[0].decode())
             time.sleep(ROUND_SECONDS)
 
         def missing() -> set[str]:
@@ -100,7 +137,7 @@ class Trial:
 
 
 def rq(trial: Trial) -> None:
-    """Busy workers get SIGTERM."""
+    """Busy workers get SIGTERM. Then a node is killed while their scheduler moves due jobs."""
     fleet = trial.fleet
     for _ in range(SHUTDOWN_ROUNDS):
         trial.start_workers()
@@ -110,12 +147,18 @@ def rq(trial: Trial) -> None:
             worker.terminate()
         if any(worker.wait(60) for worker in workers):
             raise Failure("a worker has failed")
-    trial.start_workers()
-    trial.judge()
+    node = trial.nodes[0]
+    trial.start_workers(node["client"])
+    for _ in range(SCHEDULER_ROUNDS):
+        with trial.killing_in_commit(node, b'"RPUSH" "rq:queue:default"'):
+            fleet.submit("delayed")
+        trial.fault("start", node["name"])
+    trial.judge("rq:queue:default", lambda job: ask(fleet, "HGET", f"rq:job:{job}", "status").strip() == b"queued")
 
 
 def dramatiq(trial: Trial) -> None:
-    """The workers' node stops, or is killed, and starts again."""
+    """The shard is full. Then the workers' node stops, or is killed, and starts again."""
+    trial.fill_shard()
     node = trial.nodes[0]
     trial.start_workers(node["client"])
     for verb in ["stop", "kill"] * 4:
@@ -126,7 +169,8 @@ def dramatiq(trial: Trial) -> None:
 
 
 def celery(trial: Trial) -> None:
-    """Behind a balancer, each node in turn hangs and is killed."""
+    """The shard is full. Then, behind a balancer, each node in turn hangs and is killed."""
+    trial.fill_shard()
     with trial.balancer() as address:
         trial.start_workers(address)
         for node in trial.nodes * 2:
@@ -138,8 +182,12 @@ def celery(trial: Trial) -> None:
         trial.judge(requeued="celery")
 
 
+def huey(trial: Trial) -> None:
+    trial.fill_shard()
+
+
 def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
-    trials = {it.__name__: it for it in [rq, dramatiq, celery]}
+    trials = {it.__name__: it for it in [rq, dramatiq, celery, huey]}
     if others := [it.name for it in fleets if it.name not in trials]:
         raise Failure(f"these have no such trial: {others}")
     for fleet in fleets:

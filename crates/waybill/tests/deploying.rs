@@ -1111,3 +1111,12 @@ fn the_chart_holds_a_node_until_it_is_released() {
         assert_eq!(String::from_utf8(output.stdout).unwrap().matches("turn\n").count(), turns);
     }
 }
+
+/// Every node of such a region fails `/ready`, and new connections could then not wait under a hold.
+#[test]
+fn the_shipped_balancers_keep_a_region_that_is_cut_off() {
+    assert!(include_str!("../../../deploy/haproxy.cfg").contains("httpchk GET /ready/reads\n"));
+    assert!(
+        include_str!("../../../deploy/helm/values.yaml").contains("\nreadiness: /ready/reads\n")
+    );
+}

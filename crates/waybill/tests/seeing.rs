@@ -27,6 +27,24 @@ fn await_story(cluster: &TestCluster, node: &str, story: &[&str]) {
 }
 
 #[test]
+fn a_cut_off_region_stays_ready_for_reads_while_commands_wait_there() {
+    let cluster = TestCluster::start(2);
+    await_code(&cluster, "ap-0", "/ready", 200);
+    cluster.cut("ap", None).unwrap();
+    // Once its clocks have lost their bounds, this read asks the witnesses in vain.
+    eventually("the bounds to lapse", || {
+        let report: Value = serde_json::from_str(&get(&cluster, "ap-0", "/report").1).unwrap();
+        report["clock"]["error_ms"].is_null().then_some(())
+    });
+    let mut client = cluster.client("ap-0");
+    for _ in 0..2 {
+        assert!(client.call(&["GET", "key"]).unwrap().is_error());
+        let (code, reason) = get(&cluster, "ap-0", "/ready/reads");
+        assert_eq!(code, 200, "{reason}");
+    }
+}
+
+#[test]
 fn a_cut_and_its_heal_show_everywhere() {
     let cluster = TestCluster::start(2);
     await_status(&cluster, 0, &["HEALTHY", "2 of 2 shards writable, 8 of 8 nodes up"]);

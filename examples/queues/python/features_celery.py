@@ -6,6 +6,7 @@ import tempfile
 from celery import Celery, chain, chord, group
 from celery.exceptions import TaskRevokedError
 from celery.result import GroupResult
+from kombu import Exchange, Queue
 from redis import Redis
 
 from features import URL, feature, try_all, until
@@ -88,6 +89,15 @@ def priorities():
 
 
 @feature
+def an_exchange_with_several_queues():
+    queues = [Queue(f"copies-{n}", Exchange("orders", type="topic"), routing_key="order.*") for n in range(3)]
+    note.apply_async(["copies", 1], exchange="orders", routing_key="order.new", declare=queues)
+    for count, queue in enumerate(queues, 1):
+        app.control.add_consumer(queue.name)
+        until(lambda count=count: redis.llen("copies") == count)
+
+
+@feature
 def revoking():
     result = add.apply_async([1, 2], countdown=10)
     result.revoke()
@@ -110,7 +120,7 @@ def periodic_tasks():
 def a_task_whose_claim_is_refused():
     result = add.apply_async([1, 2], queue="parked")
     message = redis.rpop("parked")
-    redis.rpush(f"claim:{json.loads(message)['properties']['delivery_tag']}", "of the wrong type")
+    redis.rpush(f"claim:celery:{json.loads(message)['properties']['delivery_tag']}", "of the wrong type")
     redis.lpush("celery", message)
     assert result.get() == 3
 

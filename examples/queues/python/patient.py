@@ -1,9 +1,9 @@
-"""What safe_celery.py and safe_dramatiq.py share."""
+"""What the set-ups of Celery, Dramatiq and Huey share."""
 
 import logging
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import redis  # type: ignore[import-not-found]
 
@@ -25,4 +25,16 @@ def persist(request: Callable[[], Reply]) -> Reply:
                 raise
             cause = error
         logging.getLogger(__name__).warning("Trying again in a second, after: %s", cause)
+        time.sleep(1)
+
+
+def await_room(request: Callable[..., Reply], *args: Any, **options: Any) -> Reply:
+    """Makes a write until its shard has room for it. One that gets `OOM` has not been applied."""
+    while True:
+        try:
+            return request(*args, **options)
+        except redis.ResponseError as error:
+            if not isinstance(error, redis.OutOfMemoryError) and "OOM" not in str(error):
+                raise
+            logging.getLogger(__name__).warning("Trying again in a second, after: %s", error)
         time.sleep(1)

@@ -8,7 +8,7 @@ from uuid import uuid4
 import celery  # type: ignore[import-not-found]
 import kombu.transport.redis as stock  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import persist
+from patient import await_room, persist
 
 # A second copy of a task comes back within `visibility_timeout`, or when an operator requeues it.
 CLAIM_SECONDS = 24 * 3600
@@ -18,7 +18,7 @@ class QoS(stock.QoS):  # type: ignore[misc]
     """Repeats the writes to the record of unacknowledged tasks. Celery's own drops a task that it fails to record."""
 
     def append(self, *args: Any, **options: Any) -> None:
-        persist(partial(super().append, *args, **options))
+        await_room(persist, partial(super().append, *args, **options))
 
     def ack(self, *args: Any, **options: Any) -> None:
         persist(partial(super().ack, *args, **options))
@@ -30,6 +30,15 @@ class QoS(stock.QoS):  # type: ignore[misc]
 class Channel(stock.Channel):  # type: ignore[misc]
     QoS = QoS
 
+    def basic_consume(self, queue: str, no_ack: bool, callback: Any, *args: Any, **options: Any) -> Any:
+        def name_claim(message: Any) -> Any:
+            # An exchange gives one tag to its copies for all queues. A broadcast is for every worker.
+            is_broadcast = queue in self._fanout_queues
+            message.properties["claim"] = None if is_broadcast else f"claim:{queue}:{message.delivery_tag}"
+            return callback(message)
+
+        return super().basic_consume(queue, no_ack, name_claim, *args, **options)
+
 
 class Transport(stock.Transport):  # type: ignore[misc]
     Channel = Channel
@@ -40,9 +49,9 @@ class OnceTask(celery.Task):  # type: ignore[misc]
 
     def before_start(self, *_: Any) -> None:
         # A task with `acks_late` is meant to run again after its worker has died.
-        if self.acks_late or self.request.is_eager:
+        if self.acks_late or self.request.is_eager or not (key := self.request.properties["claim"]):
             return
-        key, mine = f"claim:{self.request.properties['delivery_tag']}", uuid4().hex.encode()
+        mine = uuid4().hex.encode()
         # The wait for the claim counts against a time limit, so it may take only a part of that.
         limits = [*(self.request.timelimit or ()), self.time_limit, self.soft_time_limit]
         timeout = min((limit / 4 for limit in limits if limit), default=None)

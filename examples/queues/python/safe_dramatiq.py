@@ -1,10 +1,10 @@
-"""A client under which Dramatiq neither loses nor repeats a message when its node restarts or dies."""
+"""A client under which Dramatiq neither loses nor repeats a message when its node restarts, dies or is full."""
 
 from typing import Any
 from uuid import uuid4
 
 import redis  # type: ignore[import-not-found]
-from patient import persist
+from patient import await_room, persist
 
 
 class OnceRedis(redis.Redis):  # type: ignore[misc]
@@ -13,7 +13,7 @@ class OnceRedis(redis.Redis):  # type: ignore[misc]
     def evalsha(self, *words: Any) -> Any:
         name = uuid4().hex
         try:
-            return persist(lambda: self.execute_command("WB.ONCE", name, "EVALSHA", *words))
+            return await_room(persist, lambda: self.execute_command("WB.ONCE", name, "EVALSHA", *words))
         except redis.ResponseError as error:
             # The outage has outlasted the id. A message had better run twice than never.
             if "held or retried for longer" not in str(error):

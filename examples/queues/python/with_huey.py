@@ -1,10 +1,9 @@
 """Huey. Work with `huey_consumer with_huey.huey`, and produce by running this file."""
 
-from huey import RedisHuey
-
 import job
+from safe_huey import SafeHuey
 
-huey = RedisHuey("example", url=job.PATIENT_URL)
+huey = SafeHuey("example", url=job.PATIENT_URL)
 
 
 @huey.task(retries=1, retry_delay=1)
