@@ -163,7 +163,8 @@ impl Remains {
     pub fn in_two_places(&self) -> u64 {
         let booked = self.booked.clone().unwrap_or_default().0;
         let (listed, leased) = (&self.listed.0, &self.in_progress.0);
-        (&booked & leased | listed & (booked | leased)).len()
+        let unclaimed = self.unclaimed.clone().unwrap_or_default().0;
+        (&booked & leased | listed & (booked | leased | unclaimed)).len()
     }
 
     /// Adds what another generator of the run has read.
