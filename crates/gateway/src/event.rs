@@ -80,10 +80,13 @@ pub enum Priority {
     #[default]
     Writes,
     Reads,
+    /// Pops that are being refused for load. That takes nearly as long as to serve them.
+    Shed,
 }
 
 impl Priority {
-    pub const ALL: [Priority; 3] = [Priority::Pops, Priority::Writes, Priority::Reads];
+    pub const ALL: [Priority; 4] =
+        [Priority::Pops, Priority::Writes, Priority::Reads, Priority::Shed];
 }
 
 /// A password for the gateway's caller to check. It has no `Debug`, so that it cannot end up in a log.

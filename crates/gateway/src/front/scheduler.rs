@@ -24,6 +24,8 @@ pub struct Scheduler {
     ready: Vec<ClientId>,
     timers: BTreeSet<(Duration, ClientId)>,
     waiting: BTreeSet<(ShardId, Option<Rank>, ClientId)>,
+    /// How many of those wait for each shard.
+    counts: FxHashMap<ShardId, usize>,
     want_round: BTreeSet<ClientId>,
     in_round: Vec<ClientId>,
     /// The clients that wait for a slot to change hands.
@@ -42,8 +44,8 @@ impl Scheduler {
         if let Some(due) = timer {
             self.timers.remove(&(due, id));
         }
-        if let Some((shard, rank)) = waiting {
-            self.waiting.remove(&(shard, rank, id));
+        if let Some(place) = waiting {
+            self.leave_line(place, id);
         }
     }
 
@@ -63,12 +65,7 @@ impl Scheduler {
             Wait::Shard(shard) | Wait::TimeBound { shard, .. } => Some((shard, rank)),
             _ => None,
         };
-        if waiting != entry.waiting {
-            if let Some((shard, rank)) = std::mem::replace(&mut entry.waiting, waiting) {
-                self.waiting.remove(&(shard, rank, id));
-            }
-            self.waiting.extend(waiting.map(|(shard, rank)| (shard, rank, id)));
-        }
+        let waited = std::mem::replace(&mut entry.waiting, waiting);
         if matches!(wait, Wait::Round | Wait::TimeBound { wants_round: true, .. }) {
             self.want_round.insert(id);
         }
@@ -88,6 +85,13 @@ impl Scheduler {
             }
             self.timers.insert((due, id));
         }
+        if waiting != waited {
+            waited.into_iter().for_each(|place| self.leave_line(place, id));
+            if let Some((shard, rank)) = waiting {
+                self.waiting.insert((shard, rank, id));
+                *self.counts.entry(shard).or_default() += 1;
+            }
+        }
     }
 
     /// The client is not served now, though it was ready.
@@ -101,6 +105,15 @@ impl Scheduler {
             self.entries.get_mut(&id).expect("a timer has its client").timer = None;
             self.wake(id);
         }
+    }
+
+    pub fn count_waiters(&self, shard: ShardId) -> usize {
+        self.counts.get(&shard).copied().unwrap_or(0)
+    }
+
+    fn leave_line(&mut self, (shard, rank): (ShardId, Option<Rank>), id: ClientId) {
+        self.waiting.remove(&(shard, rank, id));
+        *self.counts.entry(shard).or_default() -= 1;
     }
 
     pub fn is_waiting_for(&self, shard: ShardId) -> bool {

@@ -192,14 +192,17 @@ impl Pipeline {
     fn gather_enqueues(&mut self, first: u64, shards: &Shards) -> Option<(Gathered, u16)> {
         if first < self.parallel.surveyed_end
             || !self.jobs.has_two_from(first)
+            || self.pushes.end_of_turn() < first + 4
             || !self.may_bundle()
         {
             return None;
         }
         let (mut gathered, mut anchor, mut stop) = (Gathered::default(), None, first);
         let (mut jobs, mut count, mut has_new_save) = (0, 0, false);
-        for next @ (number, command) in self.unanswered_from(first) {
-            stop = number + 1;
+        let end = self.pushes.end_of_turn();
+        let mut is_at_end = true;
+        for next @ (number, command) in self.unanswered_from(first).take_while(|it| it.0 < end) {
+            (stop, is_at_end) = (number + 1, false);
             let Some(request) = request_of(command) else { break };
             let is_push = request.kind != Kind::Save;
             let fits = match &request.kind {
@@ -212,6 +215,7 @@ impl Pipeline {
             if !fits || !gathered.add(next, request, COMMANDS_MAX) {
                 break;
             }
+            is_at_end = true;
             has_new_save |= command.plan().saves();
             if is_push {
                 jobs += usize::from(std::mem::take(&mut has_new_save));
@@ -220,7 +224,8 @@ impl Pipeline {
         }
         gathered.truncate(count);
         if jobs < 2 {
-            (self.parallel.surveyed_end, self.parallel.prefers_bundles) = (stop, false);
+            (self.parallel.surveyed_end, self.parallel.prefers_bundles) =
+                (stop, is_at_end && anchor.is_some());
         }
         Some((gathered, anchor.filter(|_| jobs >= 2)?))
     }

@@ -141,7 +141,7 @@ impl Pipeline {
     #[inline]
     pub(super) fn form_convoy(&mut self, shards: &mut View) {
         let (head, first) = self.progress();
-        let end = self.jobs.end().min(first + COMMANDS_MAX);
+        let end = self.jobs.end().min(first + COMMANDS_MAX).min(self.pushes.end_of_turn());
         if end < first + 2 * JOBS_MIN as u64
             || first < self.convoys.surveyed_end
             || self.parallel.is_active()

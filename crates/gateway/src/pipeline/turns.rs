@@ -10,22 +10,53 @@ use cluster::ShardId;
 
 use super::Pipeline;
 use super::dispatch::Wait;
+use super::failure::Failure;
 use super::plan::Plan;
-use crate::shards::Shards;
+use crate::shards::{Shard, Shards};
 
-/// A turn is for at least one write. So a write of more than this stands in a line of its own, or a crowd of them would keep
+/// A turn is for at least one write. So writes are told apart by these sizes, or a crowd of large ones would keep
 /// each small one waiting for seconds.
-const LARGE_BYTES: usize = 16 << 10;
+pub const SIZES: [usize; 4] = [256, 1 << 10, 4 << 10, 16 << 10];
+
+/// In a line of this many, a connection has no more parsed than so many of its turns can take.
+const CROWD: usize = 16;
+const TURNS_PARSED: usize = 4;
+
+/// A connection is shed only if it had this many unanswered commands.
+const SHED_COMMANDS_MIN: usize = 16;
 
 /// A pop is refused if it waits for long, so a booking that stores more than this stays out of its way.
 const LIGHT_BOOKING_BYTES: usize = 512;
 
-/// Pops and other writes stand in two lines. In each, those that have gone longest without a write are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Line {
+    Pops,
+    /// These two wait for [credit](super::credit), and not only for room.
+    Pushes,
+    Polls,
+    Others,
+}
+
+impl Line {
+    pub fn moves_in(self, shard: &Shard) -> bool {
+        match self {
+            Line::Pops => shard.has_room_for(true, false),
+            Line::Polls => shard.has_room_for(true, false) && shard.admits_polls(),
+            Line::Pushes => shard.has_room_for(false, false) && shard.admits_pushes(),
+            Line::Others => shard.has_room_for(false, false),
+        }
+    }
+}
+
+/// In each line, those that have gone longest without a write are served first. But any that has been
+/// [shed](Pipeline::note_if_shed) comes behind those that were shed earlier, or never.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    pub is_pop: bool,
+    pub line: Line,
+    shed_at: Duration,
     pub last_logged: Duration,
-    pub is_large: bool,
+    /// How many of [`SIZES`] its next write exceeds.
+    pub size: usize,
 }
 
 /// The bytes that are left of the connection's last turn in each shard.
@@ -60,10 +91,38 @@ impl Pipeline {
         }
     }
 
+    /// It has had to join the shard's line. Pops are parsed all the same, since they must be refused in time.
+    pub(super) fn note_line(&mut self, now: Duration, shard: &Shard) {
+        let is_crowd = shard.line_length() >= CROWD && shard.is_overloaded(now);
+        if is_crowd && !self.goes_as_pop(self.queue.cursor()) {
+            self.unsent_max = (shard.window().limit() * TURNS_PARSED).div_ceil(shard.line_length());
+        }
+    }
+
     pub fn rank(&self) -> Rank {
         let next = self.queue.cursor();
-        let is_large = self.queue.get(next).is_some_and(|it| it.request_bytes() > LARGE_BYTES);
-        Rank { is_pop: self.goes_as_pop(next), last_logged: self.last_logged, is_large }
+        let bytes = self.queue.get(next).map_or(0, |it| it.plan().bytes());
+        let size = SIZES.partition_point(|&it| it < bytes);
+        let line = if self.goes_as_pop(next) { Line::Pops } else { Line::Others };
+        let line = self.lacks_credit.unwrap_or(line);
+        Rank { line, shed_at: self.shed_at, last_logged: self.last_logged, size }
+    }
+
+    /// Whether its pops are being refused for load, so that its socket is best left for last.
+    #[inline]
+    pub fn is_shed(&self) -> bool {
+        self.is_shed
+    }
+
+    /// A refused pop puts the delivered ones beside it in doubt. So it is better that some connections get all their pops
+    /// and others none, than that each gets half. One that waits for each reply has nothing to lose, and keeps its place.
+    pub(super) fn note_if_shed(&mut self, now: Duration, number: u64, failure: Failure) {
+        if failure == Failure::Crowded
+            && self.queue.at(number).plan().takes()
+            && self.queue.len() >= SHED_COMMANDS_MIN
+        {
+            (self.shed_at, self.is_shed) = (now, true);
+        }
     }
 
     /// The size of all the commands that it has sent.
@@ -86,7 +145,7 @@ impl Pipeline {
 
     /// Whether a connection with this wait needs a new turn, and not only news of the shard.
     pub fn needs_turn(&self, wait: Wait) -> bool {
-        matches!(wait, Wait::Shard(shard) if !self.turns.has(shard))
+        matches!(wait, Wait::Shard(shard) if !self.turns.has(shard) || self.lacks_credit.is_some())
     }
 
     /// Whether the shard takes a hold or a part of this command now. Were it to need more room than its line is served

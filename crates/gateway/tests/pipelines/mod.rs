@@ -17,6 +17,7 @@ mod levels;
 mod long_gaps;
 mod memory;
 mod open_connections;
+mod overload;
 mod resends;
 mod retries;
 mod rig;

@@ -141,6 +141,27 @@ fn a_small_write_does_not_wait_for_a_whole_line_of_large_ones() {
     assert!(rig.submits[0].1.batch.ops.windows(5).take(100).any(|it| it == b"small"));
 }
 
+/// Each of these is too small to count as large beside one of 16 KiB.
+#[test]
+fn nor_for_a_line_of_writes_of_a_few_kilobytes() {
+    let mut rig = Rig::without_uploads();
+    let append = format!("APPEND {FIRST} {}\r\n", "a".repeat(8000));
+    for _ in 0..600 {
+        let client = rig.client();
+        rig.send(client, &append);
+    }
+    sent(&mut rig);
+    let small = rig.client();
+    rig.send(small, &format!("APPEND {FIRST} small\r\n"));
+    assert_eq!(sent(&mut rig), "");
+    rig.now += Duration::from_millis(300);
+    let (first, codes) = (wire::OpId { seq: 1, index: 0 }, vec![Outcome::Replied.code(0); 17]);
+    let outcomes = wire::Outcomes { number: 1, first, codes, ..Default::default() };
+    rig.respond(NEAR[0], wire::Response::Outcomes(outcomes));
+    rig.wait(small, 1);
+    assert!(rig.submits[0].1.batch.ops.windows(5).take(100).any(|it| it == b"small"));
+}
+
 #[test]
 fn a_booking_passes_a_line_of_pushes() {
     let mut rig = Rig::without_uploads();

@@ -43,13 +43,20 @@ impl Lines {
     }
 
     /// For how long a turn may read, and after how many bytes it goes on to no other socket.
-    pub fn read_slice(&self, priority: Priority, now: Duration) -> (Duration, usize) {
+    /// A push is many times as long as a pop, so while a gateway `lacks_jobs` its writers need more than its workers.
+    pub fn read_slice(
+        &self,
+        priority: Priority,
+        now: Duration,
+        lacks_jobs: bool,
+    ) -> (Duration, usize) {
         let catch_up = (self.waited(priority, now) / 2).min(CATCH_UP_MAX);
         let more = self.stretch
             + match priority {
                 Priority::Pops => catch_up / 2,
+                Priority::Writes if lacks_jobs => catch_up * 2,
                 Priority::Writes => catch_up / 4,
-                Priority::Reads => Duration::ZERO,
+                Priority::Reads | Priority::Shed => Duration::ZERO,
             };
         (READ_SLICE + more, READ_BYTES + (more.as_nanos() / BYTE_WORK.as_nanos()) as usize)
     }
