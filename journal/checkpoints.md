@@ -1,5 +1,7 @@
 # Checkpoints: changed slots, in packs, within twice the data
 
+From level 4, [overlays](overlays.md) spare writing the unchanged keys of a changed slot.
+
 ## The layout
 The log holds commands, so a checkpoint must be the whole shard at one position. It should write
 only what changed, take few syncs, and fit in twice the data plus the log. Three layouts were

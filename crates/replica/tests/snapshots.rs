@@ -15,9 +15,11 @@ use waybill_replica::transfer::{self, Error, Piece, Receiver};
 use waybill_replica::{Level, Payload, Snapshot, State, Tables};
 
 const SLOTS: Range<u16> = 0..16384;
+const COLD_KEYS: u64 = 3000;
 
 struct History {
     keyspace: Keyspace,
+    tables: Tables,
     time: Time,
     random: ChaCha8Rng,
 }
@@ -26,9 +28,27 @@ impl History {
     fn new(seed: u64) -> History {
         History {
             keyspace: Keyspace::new(SLOTS),
+            tables: Tables::default(),
             time: Time::from_nanos(1 << 40),
             random: SeedableRng::seed_from_u64(seed),
         }
+    }
+
+    /// It has cold keys in each slot that [`History::advance`] changes.
+    fn with_cold_keys(seed: u64, level: Level) -> History {
+        let mut state = State::new(SLOTS, Keyspace::new(SLOTS), Tables::default());
+        let rise = Payload { level: level.0, ..Payload::empty() };
+        state.apply(Time::from_nanos(1), prost::Message::encode_to_vec(&rise).into());
+        assert_eq!(state.tables.levels.in_force(), level);
+        let mut history = History { tables: state.tables, ..History::new(seed) };
+        history.write_cold_keys(0..COLD_KEYS);
+        history
+    }
+
+    fn write_cold_keys(&mut self, keys: Range<u64>) {
+        keys.for_each(|key| {
+            self.run(&format!("SET {{{}}}cold{key} {:0500}", key % 30, self.time.nanos()))
+        });
     }
 
     fn run(&mut self, command: &str) {
@@ -67,7 +87,7 @@ impl History {
             self.run(&command);
         }
         let cut = order::founding_at(self.time, 0, 4, 1).unwrap().0;
-        Snapshot { cut, keyspace: self.keyspace.clone(), tables: Tables::default() }
+        Snapshot { cut, keyspace: self.keyspace.clone(), tables: self.tables.clone() }
     }
 }
 
@@ -86,7 +106,7 @@ fn save(recovered: &mut Recovered, history: &mut History) -> store::Result<u64> 
         log_position: 0,
         shelving: None,
     };
-    recovered.checkpointer.save(capture, |_| {})
+    recovered.checkpointer.save(capture, |_| {}).map(|it| it.written_bytes)
 }
 
 #[test]
@@ -173,6 +193,81 @@ fn a_checkpoint_of_another_database_is_incremental_too() {
     history.run_in(database, "SET 1 changed");
     let change = save(&mut history);
     assert!(whole > 2_500_000 && change < whole / 10, "{change} of {whole}");
+}
+
+fn open_large(disk: &SimulatedDisk) -> Recovered {
+    checkpoint::open(Arc::new(disk.clone()), Options::new(1_200_000, 1)).unwrap()
+}
+
+/// Each slot gains a hash, loses one and has a key expire between any two checkpoints, as under the whole job.
+#[test]
+fn checkpoints_of_scattered_writes_follow_what_has_changed_from_level_4() {
+    for (level, written_each) in [(Level::THIRD, 0.9..1.1), (Level::FOURTH, 0.0..0.15)] {
+        let (mut history, disk) = (History::with_cold_keys(0, level), SimulatedDisk::default());
+        let mut recovered = open_large(&disk);
+        let (whole, mut written) = (save(&mut recovered, &mut history).unwrap(), 0);
+        for round in 1..=40 {
+            for slot in 0..30 {
+                history.run(&format!("HSET {{{slot}}}job{round} state new"));
+                history.run(&format!("DEL {{{slot}}}job{}", round - 1));
+                history.run(&format!("SET {{{slot}}}lock{round} 1 PX 1"));
+            }
+            history.write_cold_keys(round * 5..round * 5 + 5);
+            written += save(&mut recovered, &mut history).unwrap();
+            if round == 20 {
+                recovered = open_large(&disk);
+                history.keyspace = recovered.checkpointer.load().unwrap().0;
+            }
+        }
+        assert!(
+            written_each.contains(&(written as f64 / 40.0 / whole as f64)),
+            "{written} {whole}"
+        );
+        assert_eq!(digest(&open(&disk).checkpointer.load().unwrap().0), digest(&history.keyspace));
+    }
+}
+
+#[test]
+fn overlays_survive_any_changes_crashes_and_full_disks_within_their_allowance() {
+    let mut overlaid = 0;
+    for seed in 0..3 {
+        let mut history = History::with_cold_keys(seed, Level::FOURTH);
+        let disk = SimulatedDisk::default();
+        let mut recovered = open_large(&disk);
+        for round in 0..60 {
+            let [first, count] = [COLD_KEYS, 600].map(|it| history.random.random_range(0..it));
+            match history.random.random_range(0..4) {
+                _ if history.keyspace.key_count() < 1000 => history.write_cold_keys(0..COLD_KEYS),
+                0 => history.write_cold_keys(first..first + count),
+                1 => (first..first + count)
+                    .for_each(|key| history.run(&format!("DEL {{{}}}cold{key}", key % 30))),
+                _ => {}
+            }
+            let snapshot = history.advance(20);
+            let capture = Capture { snapshot, restated: vec![], log_position: 0, shelving: None };
+            if round % 7 == 6 {
+                disk.fill_up_after(history.random.random_range(0..2));
+                assert!(recovered.checkpointer.save(capture, drop).unwrap_err().is_disk_full());
+                disk.fail_after(None);
+                continue;
+            }
+            let saved = recovered.checkpointer.save(capture, drop).unwrap();
+            overlaid += u32::from(saved.surplus_bytes > 0);
+            let dead = recovered.checkpointer.bytes() as f64 - history.keyspace.used_bytes() as f64;
+            let headers = 80.0 * recovered.checkpointer.saved_slots().count() as f64;
+            assert!(dead < 1_200_000.0 * (1.0 / 8.0 + 1.0 / 16.0) + headers, "{dead}");
+            let loaded = recovered.checkpointer.load().unwrap().0;
+            assert_eq!(digest(&loaded), digest(&history.keyspace));
+            assert_eq!(loaded.used_bytes(), history.keyspace.used_bytes());
+            assert_eq!(loaded.next_end(), history.keyspace.next_end());
+            if round % 10 == 9 {
+                disk.cut_power(round);
+                recovered = open_large(&disk);
+                history.keyspace = recovered.checkpointer.load().unwrap().0;
+            }
+        }
+    }
+    assert!(overlaid > 20, "{overlaid}");
 }
 
 fn receive(

@@ -15,6 +15,7 @@ const OPTIONS: Options = Options {
     zero_ahead_bytes: 2048,
     pack_bytes: 2000,
     garbage_bytes: 1500,
+    surplus_bytes: 0,
     flush_bytes: 1200,
     salt: 0x5eed_5a17_0bad_cafe,
 };

@@ -69,7 +69,7 @@ impl Capacity {
         self.data_bytes = bytes;
     }
 
-    /// Scattered writes make each checkpoint rewrite all the data, and one is due at half of the log. With a log of four
+    /// Scattered writes can make each checkpoint rewrite all the data, and one is due at half of the log. With a log of four
     /// fifths of the data, checkpoints therefore write under three times as much as the log.
     pub fn grow_log_with(&mut self, data_bytes: u64) {
         self.wanted_log_bytes = self.log_size.max(data_bytes / 5 * 4 / LOG_STEP * LOG_STEP);

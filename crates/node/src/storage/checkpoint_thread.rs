@@ -176,20 +176,20 @@ impl Worker {
                 pacer.spend(chunk.bytes);
             }
         });
-        let written = match saved {
+        let saved = match saved {
             Err(full) if full.is_disk_full() => {
                 error!("no room for a checkpoint, so this replica has none for more data: {full}");
                 return self.report(|turn| turn.storage.policy.handle_disk_full(turn.now));
             }
             saved => saved?,
         };
-        let bytes = self.checkpointer.bytes();
+        let (written, bytes) = (saved.written_bytes, self.checkpointer.bytes());
         match began.elapsed() {
             took if took >= WORTH_A_LINE => info!(written, bytes, ?took, "wrote a checkpoint"),
             took => debug!(written, bytes, ?took, "wrote a checkpoint"),
         }
         self.report(move |Turn { now, replica, storage }| {
-            let origin = storage.policy.handle_saved(now, replica, written);
+            let origin = storage.policy.handle_saved(now, replica, saved);
             storage.status.checkpoint_bytes = bytes;
             storage.status.checkpoints += 1;
             storage.status.transfers += u64::from(origin == Origin::Peer);

@@ -12,6 +12,7 @@ mod draft;
 mod manifest;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -77,6 +78,24 @@ impl Checkpoints {
         self.manifest.parts.keys().copied()
     }
 
+    pub fn part_bytes(&self, part: PartId) -> Option<u64> {
+        self.manifest.parts.get(&part).map(|extent| extent.bytes)
+    }
+
+    pub fn options(&self) -> Options {
+        self.options
+    }
+
+    /// All the chunks of `part`, end to end.
+    pub fn read_whole(&self, part: PartId) -> Result<Vec<u8>> {
+        let mut whole = Vec::new();
+        self.read(part, |chunk| {
+            whole.extend_from_slice(chunk);
+            Ok::<_, Infallible>(())
+        })?;
+        Ok(whole)
+    }
+
     /// Hands each chunk of `part` to `take`, once verified.
     pub fn read<E: ToString>(
         &self,
@@ -115,13 +134,28 @@ impl Checkpoints {
         &mut self,
         changed: impl IntoIterator<Item = PartId>,
     ) -> Result<(Draft<'_>, Vec<PartId>)> {
+        self.begin_with_kin(changed, |_| [])
+    }
+
+    /// As [`Checkpoints::begin`], and a part that has to move takes its `kin` along.
+    pub fn begin_with_kin<K: IntoIterator<Item = PartId>>(
+        &mut self,
+        changed: impl IntoIterator<Item = PartId>,
+        kin: impl Fn(PartId) -> K,
+    ) -> Result<(Draft<'_>, Vec<PartId>)> {
         self.remove_unused()?;
         let mut wanted: BTreeSet<PartId> = changed.into_iter().collect();
         let mut next = self.manifest.clone();
-        next.parts.retain(|part, _| !wanted.contains(part));
-        next.pack_bytes = packs_to_keep(&next, self.options.garbage_bytes);
-        let moves = |_: &PartId, extent: &mut Extent| !next.pack_bytes.contains_key(&extent.pack);
-        wanted.extend(next.parts.extract_if(.., moves).map(|(part, _)| part));
+        loop {
+            next.parts.retain(|part, _| !wanted.contains(part));
+            next.pack_bytes = packs_to_keep(&next, self.options.garbage_bytes);
+            let moves = |_: &PartId, it: &mut Extent| !next.pack_bytes.contains_key(&it.pack);
+            let moved = Vec::from_iter(next.parts.extract_if(.., moves).map(|(part, _)| part));
+            if moved.is_empty() {
+                break;
+            }
+            wanted.extend(moved.iter().flat_map(|&part| kin(part)).chain(moved.iter().copied()));
+        }
         Ok((Draft::new(self, next), wanted.into_iter().collect()))
     }
 
