@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use waybill_gateway::{ClientId, Event};
-use wire::{Answer, Request, Response, Time};
+use wire::{Answer, OpId, Outcome, Outcomes, Request, Response, Time};
 
 use super::rig::{FIRST, NEAR, Rig, SECOND};
 
@@ -64,6 +64,32 @@ fn clients_that_do_not_read_are_closed_to_make_room_for_one_that_does() {
     assert_eq!(run(&mut rig, 1500, 2, &[reader]), 100_000);
     let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
     assert!(events.any(|it| it == Event::Abort(stuck[0])));
+}
+
+#[test]
+fn unread_replies_of_writes_stay_within_the_bound_and_a_reader_gets_its_own() {
+    let mut rig = Rig::with_output_of(MIB);
+    let (reply, mut read) = (format!("$99990\r\n{}\r\n", "x".repeat(99_990)), 0);
+    let (reader, mut unread) = (rig.client(), Vec::new());
+    for seq in 1..=120 {
+        unread.push(rig.client());
+        let client = if seq % 10 == 0 { reader } else { unread[unread.len() - 1] };
+        rig.send(client, &format!("GETEX {FIRST} EX 100\r\n"));
+        rig.advance();
+        let outcomes = Outcomes {
+            number: seq,
+            first: OpId { seq, index: 0 },
+            time: Time::from_nanos(1),
+            codes: vec![Outcome::Replied.code(reply.len())],
+            replies: reply.clone().into(),
+            ..Outcomes::default()
+        };
+        rig.respond(NEAR[0], Response::Outcomes(outcomes));
+        read += rig.listen(reader, 30).len();
+        let usage = rig.gateway.stats().usage;
+        assert!(usage.output_bytes < 9 * MIB / 2, "{usage:?}");
+    }
+    assert_eq!(read, 12 * reply.len());
 }
 
 #[test]

@@ -13,13 +13,12 @@ use crate::node::server::Server;
 use crate::node::unfinished::FREE_BYTES;
 use crate::shards::{Purpose, ShardResult, View};
 
-/// Once all clients together have this many times one client's limit unread, that limit drops.
-const SHARED_OUTPUT_FACTOR: usize = 4;
+/// One client's limit while the node [has too many replies](Server::has_too_many_replies).
 const CROWDED_OUTPUT_BYTES: usize = 1 << 20;
 
 /// A client is *stuck* if it has taken less than [`FREE_BYTES`] of its output in this time. A full socket takes
 /// more only once a third of its buffer is free, which can be over a megabyte.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
+pub const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// How much of its output a client had taken, when it was first seen to have much left.
 #[derive(Clone, Copy)]
@@ -67,26 +66,22 @@ impl Client {
         !server.has_room_for_reply(bytes) || must_wait && is_crowded
     }
 
-    /// Since when it has been stuck, as far as the calls of this have seen.
-    pub fn stuck_since(&mut self, now: Duration) -> Option<Duration> {
+    /// Since when it has held much output and taken next to none, as far as the calls of this have seen.
+    pub fn stalled_since(&mut self, now: Duration) -> Option<Duration> {
         let written = self.output.written();
         self.reading.take_if(|it| written >= it.written + FREE_BYTES as u64);
         if self.usage.output_bytes <= FREE_BYTES {
             return None;
         }
-        let Reading { at, .. } = *self.reading.get_or_insert(Reading { written, at: now });
-        (now >= at + STUCK_AFTER).then_some(at)
+        Some(self.reading.get_or_insert(Reading { written, at: now }).at)
     }
 
     /// Whether the client has not logged in in time, or is not reading its replies.
     pub(super) fn must_be_dropped(&self, now: Duration, server: &Server) -> bool {
-        let limit = server.config.max_output_bytes;
-        let is_crowded =
-            server.stats.usage.output_bytes > limit.saturating_mul(SHARED_OUTPUT_FACTOR);
         let limit = match self.profile.login {
             Login::Stranger { .. } => STRANGER_OUTPUT_BYTES,
-            Login::Known(_) if is_crowded => CROWDED_OUTPUT_BYTES,
-            Login::Known(_) => limit,
+            Login::Known(_) if server.has_too_many_replies() => CROWDED_OUTPUT_BYTES,
+            Login::Known(_) => server.config.max_output_bytes,
         };
         now >= self.login_deadline() || self.output.len() > limit
     }
