@@ -24,4 +24,10 @@ An intent commits only if the other shards had settled theirs. One that was stil
 - The set-aside shard was the decider, and its holder has since been told that there is no decision.
 - The other shard was stopped during the restore, as when the two share their nodes, or ran release 0.2.
 
-A replica that has no such file, because its disk is empty, may ask the decider first. It must copy a peer's state before that, and the peers write their batches at once, but no rule orders the two.
+The first has no fix. The holder's clients have by then seen its keys without the write and may have changed them, while the decider's half was acknowledged. To tell the holder the old decision instead, the restored
+shard would have to know which of the last envelopes had committed. That takes a majority of the disks that are set aside, and a shard is restored when it has none.
+
+The second could be narrowed. The restored shard could copy the others' verdicts at its first start, before it serves. A replica that starts late would have to know that its copy is too late, or it would commit an intent
+that the other shard has given up. That was not built: the shard decides about as many requests as it holds, so the undo would still name keys, and every restore would wait for one more thing.
+
+A replica that has no such file, because its disk is empty, [waits for the peers that have one](bugs/empty-disk-tore-transactions-after-an-undo.md).

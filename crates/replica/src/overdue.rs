@@ -15,7 +15,7 @@ impl Replica {
     /// Its heartbeats give it a turn often enough, so this needs no timer. A gateway ignores a step that it is busy with.
     pub(crate) fn end_overdue_holds(&mut self, now: Now) {
         let is_due = self.state.tables.holds.bytes() > 0 && now.mono >= self.next_look_at_holds;
-        if !is_due || self.needs_kept_verdicts() {
+        if !is_due || self.awaits_kept_verdicts() {
             return;
         }
         self.next_look_at_holds = now.mono + self.state.lifetimes().chore_interval();

@@ -2,6 +2,8 @@
 //!
 //! It serves only once those are in the log. Until then a held key would show its old value, or lend it, and the shards
 //! that have forgotten their decisions would be asked for them. No gateway can use it yet, so it writes a batch of its own.
+//!
+//! A replica that lacks the verdicts, as with an empty disk, waits for the peers that have them.
 
 use std::time::Duration;
 
@@ -32,11 +34,17 @@ impl Replica {
             began: None,
             next_batch: Duration::ZERO,
         });
+        self.order.set_owes_entries(self.put_back.is_some());
     }
 
     /// Whether it still needs what [`Replica::go_by`] has given it.
     pub fn needs_kept_verdicts(&self) -> bool {
         self.put_back.is_some()
+    }
+
+    /// Whether it or a peer has yet to log such verdicts. A peer that is put back beside a serving replica has none that count.
+    pub(crate) fn awaits_kept_verdicts(&self) -> bool {
+        self.needs_kept_verdicts() || !self.status.serving && self.order.peer_owes_entries()
     }
 
     pub(crate) fn log_kept_verdicts(&mut self, now: Now) {
@@ -49,6 +57,7 @@ impl Replica {
         let steps = own.verdicts.steps(&self.state);
         if steps.is_empty() {
             self.put_back = None;
+            self.order.set_owes_entries(false);
         } else if now.mono >= own.next_batch {
             own.next_batch = now.mono + INTERVAL;
             let (mut ops, mut keys) = (Vec::new(), Vec::new());

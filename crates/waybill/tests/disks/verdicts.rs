@@ -88,13 +88,35 @@ fn run_restored(cluster: &TestCluster) {
 
 #[test]
 fn an_undone_restore_of_one_shard_tears_no_transaction() {
+    assert_undo_tears_nothing(false, |cluster| cluster.start("all").unwrap());
+}
+
+/// It has its copy while the shard still waits for the other, and so could serve two commits before its peers.
+#[test]
+fn nor_does_it_if_the_nearest_replica_starts_with_an_empty_disk() {
+    assert_undo_tears_nothing(true, |cluster| {
+        let deciders = "eu-0,ap-0";
+        let ready = || cluster.log("us-east-1").matches("lane is open").count();
+        let before = ready();
+        cluster.wipe("us-east-1").unwrap();
+        cluster.pause(deciders).unwrap();
+        cluster.start(&holders().join(",")).unwrap();
+        eventually("its copy", || (ready() > before).then_some(()));
+        cluster.resume(deciders).unwrap();
+    });
+}
+
+/// Only an undo `by_id` lets the shard start without all its disks.
+fn assert_undo_tears_nothing(by_id: bool, start_shard: impl FnOnce(&TestCluster)) {
     let cluster = start(2, "");
     let saved = back_up(&cluster, "saved");
     let (acknowledged, _) = kill_amid_transfers(&cluster);
-    holders().iter().for_each(|it| drop(succeeds(restore(&cluster, it, &saved, "--shard 1"))));
+    let printed = holders().map(|it| succeeds(restore(&cluster, &it, &saved, "--shard 1")));
     run_restored(&cluster);
-    for node in holders() {
-        succeeds(waybill("undo-restore", &cluster.config_path(), &node, "--shard 1"));
+    for (node, printed) in holders().iter().zip(printed) {
+        let id = &printed.split_once("with --id ").unwrap().1[..8];
+        let options = if by_id { format!("--shard 1 --id {id}") } else { "--shard 1".into() };
+        succeeds(waybill("undo-restore", &cluster.config_path(), node, &options));
     }
     // These wait for the shard, and so meet its keys at the first moment.
     thread::scope(|scope| {
@@ -105,7 +127,7 @@ fn an_undone_restore_of_one_shard_tears_no_transaction() {
                 assert!(balance > before, "pair {pair} has {balance}, and had {before}");
             });
         }
-        cluster.start("all").unwrap();
+        start_shard(&cluster);
     });
     cluster.assert_replicas_agree();
 }
