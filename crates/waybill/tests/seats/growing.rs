@@ -62,6 +62,31 @@ fn a_shard_opens_although_most_of_its_nodes_were_away_as_it_was_added() {
 }
 
 #[test]
+fn no_shard_is_added_to_a_node_that_is_stopping() {
+    const TAKE: &str = "return redis.call('zpopmin', KEYS[1], 2)";
+    let cluster = start(1, 0, "");
+    let (operator, mut scheduler) = (Operator::named(&cluster, "own"), cluster.patient("eu-0"));
+    operator.runs(&on_three_regions(0), 0, "shard 1");
+    // The node stays for as long as this scheduler may be moving its jobs.
+    call(&mut scheduler, "ZADD schedule 1 first 2 second");
+    scheduler.call_ok(&["EVAL", TAKE, "1", "schedule"]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.stop("eu-0").unwrap());
+        let applying = scope.spawn(|| {
+            await_line(&cluster, "eu-0", "leaving: waiting for clients");
+            operator.runs("apply", 1, "a node that is stopping");
+        });
+        while !applying.is_finished() {
+            call(&mut scheduler, "INCR progress");
+        }
+        drop(scheduler);
+    });
+    cluster.start("eu-0").unwrap();
+    operator.runs("apply", 0, "Revision 2");
+    await_health(&cluster);
+}
+
+#[test]
 fn a_shard_opens_although_its_nodes_died_between_checking_the_file_and_taking_it_up() {
     let cluster = start(1, 0, "");
     let operator = Operator::named(&cluster, "own");
