@@ -11,6 +11,8 @@ It says only where to ask. Each line names a table's peer address, so that a reh
 
 A search also asks on while it lacks a name that it was given. So a subcommand knows a spare that has only just joined.
 
+After an `apply` that was interrupted, the next one demanded that most machines answer, and counted the replaced ones. It now counts only holders, as every edit does.
+
 | Option | Why not |
 |---|---|
 | `drain` or `invite` adds a `[[spare]]` table | The operator's file would be an unapplied edit, and two invitations would be rivals. |

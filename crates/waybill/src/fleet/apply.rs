@@ -312,8 +312,12 @@ impl Change<'_> {
             }
             if last != base {
                 checked = self.check(&file)?;
+                // Only holders count for an edit, and replaced machines may be silent for good.
+                let running = &self.quorum.running;
+                let heard =
+                    checked.conditions.keys().filter(|it| running.seat_of(it, None).is_some());
                 ensure!(
-                    checked.conditions.len() > checked.silent.len(),
+                    heard.count() > checked.silent_holders(running).len(),
                     "revision {last} may be in force on the nodes that do not answer, so nothing was changed"
                 );
             }

@@ -69,12 +69,15 @@ fn every_subcommand_finds_a_fleet_whose_first_machines_are_all_gone() {
     ] {
         operator.runs(words, 0, "");
     }
-    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 2 is in force on 4 nodes");
+    // An `apply` was interrupted just after its claim.
+    let mut client = Client::connect(fleet.machines["eu-new"].0).unwrap();
+    eventually("a claim", || client.call_ok(&["WB.REVISE", "0", "2", "1", "99"]).ok());
+    operator.set("limits.max_clients = 77").runs("apply", 0, "Revision 3 is in force on 4 nodes");
     operator.set("security.banned = ['us-east-0', 'us-west-0', 'eu-0', 'ap-0']");
-    operator.runs("apply", 0, "Revision 3");
+    operator.runs("apply", 0, "Revision 4");
     let regions = REGIONS.map(|it| format!("--region {it}={it}-new")).join(" ");
     operator.runs(&format!("add-shards {regions}"), 0, "shard 1");
-    operator.runs("apply", 0, "Revision 4");
+    operator.runs("apply", 0, "Revision 5");
     await_health(&fleet.cluster);
     for words in ["rebalance --drain 0", "remove-shards 0", "apply"] {
         operator.runs(words, 0, "");
@@ -84,6 +87,15 @@ fn every_subcommand_finds_a_fleet_whose_first_machines_are_all_gone() {
     fleet.drain("eu-new");
     fleet.assert_has_the_job("eu-next");
     fleet.own_file("eu-next").runs("nodes", 0, "ap-new");
+}
+
+#[test]
+#[should_panic(expected = "no node answers")]
+fn known_bug_a_copy_of_the_file_that_was_not_used_meanwhile_finds_no_such_fleet() {
+    let (fleet, elsewhere) = (Fleet::renewed(), tempfile::tempdir().unwrap());
+    let copy = Operator { path: elsewhere.path().join("cluster.toml"), password: None };
+    fs::copy(fleet.cluster.config_path(), &copy.path).unwrap();
+    copy.runs("nodes", 0, "eu-new");
 }
 
 #[test]
