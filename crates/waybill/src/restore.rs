@@ -262,6 +262,9 @@ fn print_restored(restored: &backup::Restored, config: &Config, is_log_only: boo
         );
     }
     if let Some(path) = set_aside {
-        println!("Its earlier files are in {}.", path.display());
+        println!(
+            "Its earlier files are in {}. Delete that once you need no undo, since it leaves the shard less room.",
+            path.display()
+        );
     }
 }

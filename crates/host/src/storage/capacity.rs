@@ -140,6 +140,18 @@ impl Capacity {
     }
 }
 
+/// How much more room a disk needs, before replicas with these files and this much data each would take new data.
+pub fn lacking_bytes(log_size: u64, replicas: &[(Space, u64)]) -> u64 {
+    let of = |&(space, data_bytes)| Capacity { data_bytes, ..Capacity::new(log_size, space) };
+    let mut all = Vec::from_iter(replicas.iter().map(of));
+    // The size of each log depends on how many share the disk.
+    for _ in 0..2 {
+        let claims = all.iter().map(Capacity::claim).sum();
+        all.iter_mut().for_each(|it| it.note_claims(claims));
+    }
+    all.iter().map(|it| 2 * it.data_bytes.saturating_sub(it.most_data_bytes())).max().unwrap_or(0)
+}
+
 /// The margin is for the writes in flight as the shard becomes full, the history, and the folder's small files.
 fn with_margin(log_bytes: u64) -> u64 {
     log_bytes + log_bytes / 2
@@ -164,6 +176,16 @@ mod tests {
         let capacity = replica(8192 + 1024 + 512, 8192, 8192);
         assert_eq!(capacity.most_data_bytes(), 8192 * MIB);
         assert_eq!(capacity.sizes(), Sizes { log_bytes: 1024 * MIB, reserve_bytes: 64 * MIB });
+    }
+
+    #[test]
+    fn a_disk_of_the_advised_size_lacks_room_beside_a_copy_that_is_set_aside() {
+        let lacks = |free: u64, replicas| {
+            let space = Space { free_bytes: free * MIB, used_bytes: 58 * MIB, spooled_bytes: 0 };
+            lacking_bytes(16 * MIB, &vec![(space, 58 * MIB); replicas]) / MIB
+        };
+        assert_eq!([lacks(170 - 58, 1), lacks(170 - 2 * 58, 1)], [0, 28]);
+        assert_eq!([lacks(340 - 2 * 58, 2), lacks(340 - 4 * 58, 2)], [0, 56]);
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl Admission {
         }
     }
 
-    fn is_granted(&self) -> bool {
+    pub fn is_granted(&self) -> bool {
         fs::read_to_string(self.data.join(NAME)).is_ok_and(|it| it == self.store)
     }
 
@@ -134,8 +134,9 @@ impl Admission {
         has_plan: bool,
         is_in_place: bool,
     ) -> Result<Standing> {
-        // A copy that was kept out has not run in the cluster whose archive this is.
-        let is_in_place = is_in_place && !self.is_doubted();
+        // A node that was kept out, or has had another store or none, has not run in the cluster whose archive this is.
+        // Only release 0.2 leaves no word of that.
+        let is_in_place = is_in_place && (self.is_granted() || !self.data.join(NAME).exists());
         let own = if has_plan { Standing::Granted } else { Standing::Open };
         let owners = match self.read_owners(config) {
             _ if has_plan && self.is_granted() => return Ok(own),
@@ -174,6 +175,11 @@ impl Admission {
             return Ok(());
         }
         crate::small_file::write_bytes(&self.data.join(NAME), self.store.as_bytes())
+    }
+
+    /// For a node that runs with no store. Any earlier word stands.
+    pub fn note_storeless(&self) -> Result<()> {
+        if self.data.join(NAME).exists() { Ok(()) } else { self.grant() }
     }
 
     pub fn set_with(&self, changes: &mut Changes, standing: Standing) {

@@ -92,10 +92,9 @@ impl Keeper {
     fn archive(&mut self) -> anyhow::Result<()> {
         let (news, config) = (self.desk.news(), self.desk.config());
         let own = news.holders.iter().find(|it| it.node.name == self.desk.name());
-        let Some((access, signer)) = Access::of(&config.backup).zip(self.signer(&config)) else {
-            return Ok(());
-        };
         let admission = Admission::new(&config, &self.data);
+        let Some(access) = Access::of(&config.backup) else { return admission.note_storeless() };
+        let Some(signer) = self.signer(&config) else { return Ok(()) };
         let wanted = Some((access.clone(), news.file_rank(), own.cloned(), admission.clone()));
         if wanted != self.archived {
             let (store, _) = share::open(&access, &signer, Duration::ZERO)?;

@@ -187,6 +187,54 @@ fn a_copy_keeps_out_of_an_archive_that_lists_no_machines_as_that_of_release_0_2(
 }
 
 #[test]
+fn a_copy_keeps_out_of_such_an_archive_though_its_machines_had_a_cluster_of_that_name() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let copy = site_for_copy(&real, 0, "");
+    HOLDERS.iter().for_each(|it| _ = succeeds(&copy, &format!("form --name {it}")));
+    copy.start("all").unwrap();
+    await_health(&copy);
+    copy.kill("all").unwrap();
+    let machines = store.path().join(config(&real).cluster).join("machines");
+    eventually("its machines", || {
+        (objects(store.path()).iter().filter(|it| it.starts_with(&machines)).count() == 4)
+            .then_some(())
+    });
+    hosts_file(&copy).set(&table(store.path()));
+    let restore = format!("restore --name eu-0 --from {}/whole --replace", real.dir().display());
+    _ = fs::remove_dir_all(&machines);
+    let printed = succeeds(&copy, &restore);
+    assert!(printed.contains("may be the archive of another cluster"), "{printed}");
+}
+
+#[test]
+fn machines_that_have_rehearsed_take_over_without_the_rehearsals_log() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 0, store.path());
+    succeeds(&real, "backup --name ap-0 --to whole");
+    let from = format!("--from {}/whole", real.dir().display());
+    real.kill("all").unwrap();
+    let copy =
+        site_for_copy(&real, 0, &format!("{}storage.log_size = '1 MiB'", table(store.path())));
+    restore_all(&copy, &from);
+    copy.start("all").unwrap();
+    let spool = || {
+        let files = copy.data_dir("eu-0").join("shard-0").read_dir().unwrap().flatten();
+        let names = files.map(|it| it.file_name().to_string_lossy().into_owned());
+        Vec::from_iter(names.filter(|it| it.starts_with(store::SPOOL_PREFIX) && it.contains("log")))
+    };
+    eventually("a spooled log", || {
+        await_reply(&copy, "eu-0", &["SET", "whose", &"copy".repeat(20_000)]);
+        spool().pop()
+    });
+    copy.kill("all").unwrap();
+    succeeds(&copy, &format!("plan-restore {from} --archive file --to plan"));
+    restore_all(&copy, &format!("{from} --plan plan --replace"));
+    assert_eq!(spool(), [""; 0]);
+}
+
+#[test]
 fn a_folder_in_the_store_that_cannot_be_read_hides_no_other() {
     let store = tempfile::tempdir().unwrap();
     let (real, other) = (archiving(1, 0, store.path()), store.path().join("other"));
