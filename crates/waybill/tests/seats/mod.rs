@@ -13,6 +13,7 @@ mod renewed;
 mod restarting;
 mod restoring;
 mod rivals;
+mod undoing;
 mod unlisted;
 mod vacating;
 
