@@ -38,6 +38,24 @@ A client that closes with that `+OK` unread has its job listed, in 20 tries of 2
   A second reader checked this argument and found it sound.
 - A cluster client splits a pipeline among nodes. The pop's node sees a lone pop with a timely reply, and the other sees only a read, so neither can list the job. `known_bug_a_job_is_listed_if_another_part_of_a_cluster_clients_pipeline_fails` shows that.
   If that other node dies, the pop's node sees exactly what it sees of a worker that pops alone. So it could only list every pop on the cluster address while any node or shard is away, or has just failed a command.
-  That fix was not tried, and its cost is unmeasured. Those doubts would be weak. They might fill the eighth, but they cannot crowd out firm ones.
+  [We built that](#doubting-pops-beside-an-unwell-node), and took it out.
 - Below level 4 a shard lists every weak doubt.
 - A pipeline whose pop is answered before its failing command has arrived counts as two.
+
+## Doubting pops beside an unwell node
+
+[The trial](trials/doubt-pops-beside-an-unwell-node.patch) puts a pop in weak doubt if it came to the cluster address, cannot block, and is confirmed while any master of the region takes no writes.
+Forty workers used redis-py 8.2 on two shards. Half pipelined `LPOP` with a `GET` for the other node, and half popped alone, as the manual says. Each row is one run on real processes.
+
+| Fault | Jobs dropped | Listed before | Listed by the trial | Delivered jobs that it listed | Of those, lone pops |
+|---|---|---|---|---|---|
+| The other shard has no majority for 30 s | 140 | 0 | 136 | 1,103 | 1,083 |
+| The same for 4 s, three times | 20, or none in the run before | | 20 | 653 | 547 |
+| The other node is paused for 30 s | 20 | 0 | 20 | 1,963 | 1,170 |
+
+So it finds nearly all, among 8 to 98 times as many needless entries. It lists three quarters of the jobs of workers that did nothing wrong, and nothing tells their entries from the others.
+An operator who requeues them runs them twice, and at 36,000 pops a second they soon fill the eighth, after which the trial and every other weak doubt list nothing. We judge that to be the worse bug.
+
+It could not be complete either. A master that is well can still answer `OOM`, or refuse for load, and in a large region an idle gateway pings each master only every 15 s.
+Having the failing node tell its region would cover those, but not a dead one. It would also let one client's refused commands put every other's pops in doubt. That was not built.
+No rule can spare the lone pops, since their node gets the same bytes at the same times in both cases.

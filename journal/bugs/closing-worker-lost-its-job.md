@@ -22,6 +22,10 @@
 
 None of the 459 jobs that reached their workers was listed. To list every job whose worker closes soon after the reply would list each `redis-cli LPOP`.
 
+We later looked for a sign that would come after the end: the proxy writes the reply to a closed socket, gets a reset, and might pass that on. A bare server behind HAProxy 2.6 kept its socket for half a second after the end.
+The proxy was paused to force each order of the reply and the close. A client that had read its reply and one that had not gave the server just the same, with the defaults, `abortonclose`, `client-fin` and `splice-auto`: an orderly end, and nothing more.
+With `nolinger` all gave a reset. So a node cannot tell, and the case is among [the assumptions](../../docs/promises.md#assumptions).
+
 **Cost.** One system call for each write that has a plain pop's reply. Leases pay nothing. A client that half-closes behind a pop, as `nc` does, gets an entry unless it sends `QUIT`.
 
 **Wrong guess.** The simulator's FIN carried no acknowledgement, unlike TCP's, so at first it showed false entries. Its judge now also allows an entry if the client had stopped sending before its reply.

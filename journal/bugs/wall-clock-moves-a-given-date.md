@@ -19,7 +19,7 @@ Redis gives up 2. `dates_follow_the_wall_clocks_both_ways_and_no_step_kills_or_r
 A second reader found this argument sound only for large steps. Also, 2 comes from [clocks.md](../../docs/internals/clocks.md#the-calendar), which describes the design, and not from [promises.md](../../docs/promises.md).
 So small corrections, like the one that showed this bug, may have a fix, and the bug stays open.
 
-None of these was built:
+These were not built:
 
 | Option | Why not |
 |---|---|
@@ -27,7 +27,18 @@ None of these was built:
 | Keep the date beside the age, and show that | The test below would pass, and `import` would be content. But the key would end just when it does now, so the answer would be false where it is now true |
 | Move those ages only for steps back, which make lives longer | Clocks that go back by a day and are put right would leave each such key a day too long. Now they leave it exact |
 | Let dates ignore steps of under a second | Every later `EXPIREAT` would then be that far off, and some would end early |
-| Let dated keys follow steps of up to 1 s in total, so that their dates stay | Not tried. It would give up 2 by at most that second, and larger steps would still move dates |
+
+**An attempt for small steps failed.** [The trial](../trials/dated-keys-follow-small-steps.patch) lists the lives that were given as dates, and moves each against a step of up to 1 s. The test below then passes.
+But a step must rewrite every such key. Three real nodes on two cores had a million of them, as after an `import`, and their wall clocks gained 60 ms:
+
+| | The date moved by | The slowest write | Failed writes |
+|---|---|---|---|
+| Without it | 60 ms | 27 ms | 0 |
+| With it | 0 | 1,400 ms | 16 |
+
+Clocks that are being slewed step the calendar for every 50 ms, and each step would stop the shard again. The trial also leaves out fields, `RENAME`, checkpoints and moves.
+Spreading the work over many envelopes would leave dates wrong meanwhile. It would still stamp every such key, which cancels its `WATCH` and puts it in the archive's next increment.
+What is left untried is to keep with each key the calendar by which it was dated, and to move its end only as that nears. That changes the layout of entries and fields, and all that saves or moves them.
 
 What `import` reports after a step is true: the copy ends that much sooner or later than its source. `import --mirror` gives it the date again.
 
