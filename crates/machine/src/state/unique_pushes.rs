@@ -86,7 +86,7 @@ impl State {
         let [name, key, items @ ..] = &args[..] else { return None };
         screen.keys.binary_search(key).ok().filter(|_| !items.is_empty())?;
         let (mut kept, mut passed) = (Args::from_iter([name.clone(), key.clone()]), Vec::new());
-        let (mut ignored, age) = (Vec::new(), self.tables.measured_age() - *waited);
+        let (mut ignored, age) = (Vec::new(), self.age_on_arrival(*waited));
         for item in items {
             if !meter.charge(self.prices().once_record() + key.len()) {
                 return None;
@@ -118,7 +118,7 @@ impl State {
         push: &Args,
         Context { meter, database, waited, .. }: &Context,
     ) -> bool {
-        let (key, age) = (&push[1], self.tables.measured_age() - *waited);
+        let (key, age) = (&push[1], self.age_on_arrival(*waited));
         push[2..].iter().all(|item| {
             meter.charge_request(item.len());
             meter.charge(self.prices().once_record() + key.len())

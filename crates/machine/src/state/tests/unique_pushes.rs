@@ -122,6 +122,29 @@ fn a_write_that_was_held_through_a_long_cut_is_judged_as_of_its_arrival() {
     }
 }
 
+/// The shard stands still with an envelope unsettled. A push that it has long forgotten comes again meanwhile, and is held.
+fn list_after_a_standstill() -> Reply {
+    let rig = &mut Rig::new();
+    lives::settle(rig);
+    rig.push("rpush q job");
+    rig.time += CUT;
+    lives::settle(rig);
+    rig.push("rpush r unsettled");
+    let first_try = Some(rig.time + 3 * SECOND);
+    rig.time += CUT;
+    lives::write_off(rig, 0);
+    let screen = Screen { keys: vec!["q".into()], first_try, ..Screen::default() };
+    rig.behind(screen, command("rpush q job"));
+    rig.read("lrange q 0 -1")
+}
+
+#[test]
+fn so_is_one_that_was_held_while_its_shard_stood_still() {
+    assert_eq!(list_after_a_standstill(), list("job job"));
+    switch::take_out([crate::Rule::WaitsCountFromFindings]);
+    assert_eq!(list_after_a_standstill(), list("job"));
+}
+
 #[test]
 #[should_panic(expected = "it is refused within its hold")]
 fn known_bug_a_held_push_is_refused_if_more_items_have_lapsed_than_leave_a_trace() {
