@@ -8,6 +8,9 @@
 
 **Fix.** A shard notes when it last requeued or returned each removal. A put-back says up to when its sender has read the history, and is refused if there is a later note. Run again, the tool sees the requeue and leaves the job alone.
 
+**The same elsewhere.** If the tool had seen an entry, it sent `WB.REQUEUE`, and took a 0 to mean that someone else had settled the job. But a late confirmation or a repeated pop withdraws an entry too.
+The record then counted as settled for good, with its job in no list. Now the shard refuses that write as well, and notes nothing.
+
 | Other option | Why not |
 |---|---|
 | Look again just before each write | It only narrows the race |
@@ -16,4 +19,4 @@
 
 **Cost.** Each requeued or returned item takes the memory of a `WB.ONCE` id, 55 bytes, for as long. Below level 4 the race remains.
 
-**Test.** `a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked`.
+**Tests.** `a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked` and `a_put_back_whose_entry_has_been_withdrawn_fails_and_can_be_tried_again`.

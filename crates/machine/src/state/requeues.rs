@@ -3,14 +3,15 @@
 //! The history notes each requeue, but whoever has read it writes up to minutes later. So the shard remembers the time
 //! of a removal's last requeue, among the records of `WB.ONCE` ids, which move with their slots and outlast that delay.
 
+use cluster::Database;
 use keyspace::history::settlement_names;
 use level::Level;
 use resp::Args;
 use timestamp::Time;
-use wire::Once;
+use wire::{LedgerCommand, Once};
 
-use super::State;
 use super::once::{Identity, OnceRecord};
+use super::{State, qualified};
 use crate::Rule;
 
 /// A client's id has a zero byte behind its user's name, so none is equal to this.
@@ -28,6 +29,21 @@ impl State {
             self.budget.charge(self.prices().once_record());
             self.keep_record(&id, OnceRecord { digest, slots, reply, custody: None });
         }
+    }
+
+    /// Whether the command would settle a record by an entry that has gone. A late confirmation or a repeated pop may
+    /// have withdrawn that, so its item need not be back.
+    pub(super) fn settles_absent_entry(&self, database: Database, args: &Args) -> bool {
+        let is_absent = || match LedgerCommand::parse_at(self.level(), args) {
+            Some(Ok(LedgerCommand::Requeue { key, id, .. } | LedgerCommand::Drop { key, id })) => {
+                self.tables.ledger.get(&qualified(database, key), id).is_none()
+            }
+            _ => false,
+        };
+        self.settler_looked.is_some()
+            && self.level().reaches(Level::FOURTH)
+            && is_absent()
+            && Rule::RequeuesStopPutBacks.is_kept()
     }
 
     /// Whether the command puts an item back, and its sender has missed a requeue of that one or of an equal one.

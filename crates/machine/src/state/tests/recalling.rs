@@ -292,6 +292,25 @@ fn a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked() {
     assert_eq!(copies_after_a_late_put_back(), Reply::Integer(2));
 }
 
+/// A repeat of the pop withdraws the entry that the operator has seen. Returns the replies to two tries of the put-back.
+fn put_back_a_withdrawn_entry() -> [Reply; 2] {
+    let rig = &mut Rig::new();
+    let (put_back, _) = pop_once(rig);
+    let Op::Once(Once { id, .. }, _) = put_back.clone() else { unreachable!() };
+    rig.doubt(1, 1);
+    rig.send(2, &[once("id", "lpop q")]);
+    let requeue = Op::Once(Once { id, digest: "requeue".into() }, words("wb.requeue q 1 left"));
+    [requeue, put_back].map(|it| rig.run_op(it))
+}
+
+#[test]
+fn a_put_back_whose_entry_has_been_withdrawn_fails_and_can_be_tried_again() {
+    let refusal = Reply::error(wire::LEDGER_CHANGED);
+    assert_eq!(put_back_a_withdrawn_entry(), [refusal, Reply::Integer(1)]);
+    switch::take_out([crate::Rule::RequeuesStopPutBacks]);
+    assert_eq!(put_back_a_withdrawn_entry()[0], Reply::Integer(0));
+}
+
 #[test]
 fn a_repeat_does_not_hand_out_a_job_that_the_history_has_put_back() {
     for is_doubted in [false, true] {
