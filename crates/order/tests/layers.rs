@@ -9,8 +9,8 @@ const LAYERS: &str =
 const SAFETY: &str = "lane peer disk clock pairs commit cut log_only barrier heartbeat last_word tenure seal succession \
     start lost_writes founding invariants";
 const LIVENESS: &str = "link_stats patience network view jitter_margin long_ticks tick head_start heartbeat_timer \
-    ballots start_delay fetch_server retention straggler sources large_gaps repair pace reopening \
-    failure_detector backlog heartbeat_room partners";
+    ballots start_delay spare_room fetch_server retention straggler sources large_gaps repair pace \
+    reopening failure_detector backlog heartbeat_room partners";
 
 #[test]
 fn modules_import_only_downward() {

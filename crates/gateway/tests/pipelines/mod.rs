@@ -2,6 +2,7 @@
 
 mod bunches;
 mod cuts;
+mod detours;
 mod discarded_replies;
 mod fences;
 mod flow;

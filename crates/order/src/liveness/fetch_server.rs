@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::spare_room::{SpareRoom, paced};
 use super::view::View;
 use crate::envelope::Envelope;
 use crate::message::{Chunk, Fetch};
@@ -28,14 +29,20 @@ const DETOUR_BYTES: u64 = 256 << 10;
 const PACE_BURST: Duration = Duration::from_millis(2);
 
 /// Each peer sends a replica that is catching up so many times what the shard has written in a second,
-/// while commits are in time, while they are late, and while its own messages queue.
+/// while commits are in time and while they are late, if its links have [room to spare](super::spare_room).
 const SPEED: f64 = 1.5;
 const SPEED_WHILE_LATE: f64 = 0.5;
-const SPEED_WHILE_FULL: f64 = 0.25;
-/// Full speed would fill a queue that has just drained before any commit showed it.
-const WARY_FOR: Duration = Duration::from_secs(1);
+/// Writes can fill any link, so it is sent this much even without room. That ends once the queue
+/// is so long that gateways would leave this replica.
+const SPEED_WHILE_FULL: f64 = 0.2;
+const SPEED_WHILE_OVERFULL: f64 = 0.05;
+const OVERFULL_FROM: Duration = Duration::from_millis(130);
 /// Commits are late while this replica applies so far behind the clock.
 const LATE_FROM: Duration = Duration::from_millis(30);
+/// Full links make the other replicas seem silent or behind, and full speed would fill them more. So a
+/// majority needs the one that is catching up only once another has been silent for so long, or is so far behind.
+const LATE_FOR_MAX: Duration = Duration::from_millis(400);
+const LAG_MAX: Duration = Duration::from_secs(2);
 /// A shard counts as writing at least this much.
 const WRITTEN_BYTES_PER_SECOND_MIN: f64 = 8e6;
 
@@ -57,8 +64,9 @@ pub(crate) struct FetchServer {
     busy_until: Duration,
     /// The same for what has been sent to peers that are catching up, at their pace.
     catch_up_until: Duration,
-    /// Its links have lately been full, so catching up does not speed up again before this.
-    wary_until: Duration,
+    /// The same at the pace that needs no room.
+    owed_at: Duration,
+    spare_room: SpareRoom,
     /// The volumes that have been read back, by number, and when each was last of use.
     volumes: BTreeMap<u64, (Volume, Duration)>,
 }
@@ -124,9 +132,31 @@ impl FetchServer {
         if self.volume_awaited_by(view, fetch).is_some() {
             return Duration::MAX;
         }
-        let is_paced = is_catching_up(view, *peer, fetch);
-        let paced_until = if is_paced { self.catch_up_until } else { Duration::ZERO };
+        let is_paced = self.is_catching_up(view, *peer, fetch);
+        let has_room_at = self.spare_room.free_at().min(self.owed_at);
+        let paced_until =
+            if is_paced { self.catch_up_until.max(has_room_at) } else { Duration::ZERO };
         self.busy_until.max(paced_until).saturating_sub(PACE_BURST)
+    }
+
+    /// Whether the fetch is of a peer that is far behind or returning, and without which the shard goes on.
+    fn is_catching_up(&self, view: &View, peer: usize, fetch: &Fetch) -> bool {
+        fetch.id != 0
+            && (!view.keeps_up(peer) || self.spare_room.is_returning(view, peer))
+            && goes_on_without(view, peer)
+    }
+
+    pub fn review(&mut self, view: &View) {
+        self.spare_room.review(view, || written_rate(view));
+    }
+
+    /// Whether the answer to a detoured read may be sent now. Only the return of a peer makes those wait.
+    pub fn has_room_for_detours(&self, view: &View) -> bool {
+        self.spare_room.free_at() <= view.now.mono || !self.spare_room.has_returning_peer(view)
+    }
+
+    pub fn note_detoured_read(&mut self, view: &View, bytes: u64) {
+        self.spare_room.spend(view, bytes);
     }
 
     /// The next chunk, if one is due.
@@ -168,36 +198,39 @@ impl FetchServer {
         let bytes = whole + chunk.piece.as_ref().map_or(0, Piece::len);
         let cost = Duration::from_secs(bytes).as_nanos() / config.fetch_bytes_per_second as u128;
         self.busy_until = self.busy_until.max(now) + Duration::from_nanos(cost as u64);
-        if is_catching_up(view, to, &fetch) {
-            let cost = Duration::from_secs(bytes).div_f64(written_rate(view) * self.speed(view));
-            // A replica that rests between its turns would otherwise lose most of its rate.
-            let began = self.catch_up_until.max(now.saturating_sub(view.heartbeat_interval()));
-            self.catch_up_until = began + cost;
+        if self.is_catching_up(view, to, &fetch) {
+            let as_written = Duration::from_secs(bytes).div_f64(written_rate(view));
+            self.catch_up_until = paced(view, self.catch_up_until, as_written.div_f64(speed(view)));
+            self.owed_at = now + as_written.div_f64(least_speed(view));
+            self.spare_room.spend(view, bytes);
         }
         Some(Delivery { to, chunk, records })
     }
+}
 
-    fn speed(&mut self, view: &View) -> f64 {
-        if view.is_majority_backlogged() {
-            self.wary_until = view.now.mono + WARY_FOR;
-            return SPEED_WHILE_FULL;
-        }
-        let is_late = view.core.cluster_time(view.now) > view.core.applied_time() + LATE_FROM;
-        if is_late || view.now.mono < self.wary_until { SPEED_WHILE_LATE } else { SPEED }
-    }
+fn goes_on_without(view: &View, peer: usize) -> bool {
+    let goes_on = |&other: &usize| {
+        let link = &view.links[other];
+        let is_only_late = !link.is_closed()
+            && link.heard_within(view.now.mono, LATE_FOR_MAX)
+            && view.gossip[other].applied + LAG_MAX >= view.progress.applied_time;
+        other != peer && (view.keeps_up(other) || is_only_late)
+    };
+    1 + view.config.others().filter(goes_on).count() >= view.config.majority()
+}
+
+fn speed(view: &View) -> f64 {
+    let is_late = view.core.cluster_time(view.now) > view.core.applied_time() + LATE_FROM;
+    if is_late { SPEED_WHILE_LATE } else { SPEED }
+}
+
+fn least_speed(view: &View) -> f64 {
+    if view.own_queue() > Some(OVERFULL_FROM) { SPEED_WHILE_OVERFULL } else { SPEED_WHILE_FULL }
 }
 
 /// Only what a peer has asked for is worth reading from the disk.
 fn volume_for(view: &View, fetch: &Fetch) -> Option<u64> {
     view.core.volume_after(fetch.lane as usize, fetch.after).filter(|_| fetch.id != 0)
-}
-
-/// Whether the fetch is of a peer that is far behind, and without which the shard goes on.
-fn is_catching_up(view: &View, peer: usize, fetch: &Fetch) -> bool {
-    let goes_on = |&other: &usize| view.keeps_up(other);
-    fetch.id != 0
-        && !view.keeps_up(peer)
-        && 1 + view.config.others().filter(goes_on).count() >= view.config.majority()
 }
 
 /// In bytes a second. All that the peer has missed is still kept, so that shows how fast it was written.

@@ -1,5 +1,6 @@
 //! A region returns to a busy shard. `journal/returning.md` has the figures that the ignored test prints.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use waybill_sim::bandwidth::Bandwidth;
@@ -161,13 +162,26 @@ fn a_heal_sets_off_no_chain_of_failovers_where_links_are_full() {
     }
 }
 
-/// Not every moment shows it, and any change of timing picks others.
-#[test]
-#[should_panic(expected = "the heal is felt by Pop")]
-fn known_bug_a_heal_at_some_moments_still_delays_pops_where_links_are_overfull() {
-    for cut_at in (1200..2400).step_by(100) {
-        heal_on_full_links(17.0, cut_at, &[(Command::Pop, 1000)]);
+/// The shard's own traffic takes nine tenths of these links. Not every moment showed it, and any change of timing picks others.
+fn heal_on_overfull_links(moments: Range<u64>) {
+    for cut_at in moments.step_by(100) {
+        heal_on_full_links(17.0, cut_at, &[(Command::Pop, 1000), (Command::Get(20), 500)]);
     }
+}
+
+#[test]
+fn a_heal_on_overfull_links_holds_up_no_other_region() {
+    heal_on_overfull_links(1200..1600);
+}
+
+#[test]
+fn nor_does_one_at_a_later_moment() {
+    heal_on_overfull_links(1600..2000);
+}
+
+#[test]
+fn nor_does_one_that_is_later_still() {
+    heal_on_overfull_links(2000..2400);
 }
 
 /// Cluster seed 39800170. `KEYS` has no old versions, so its repeats must be for a time that no replica has passed.

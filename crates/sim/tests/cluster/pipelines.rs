@@ -484,3 +484,33 @@ fn a_half_closed_pipeline_runs_to_its_last_byte_under_a_hold() {
     script.wait(10_000);
     assert_eq!(script.call_at(0, "LLEN q"), "2000");
 }
+
+/// A client that has half-closed cannot be told from one that has gone, whose held writes must be dropped.
+#[test]
+#[should_panic(expected = "its tail is refused")]
+fn known_bug_a_half_closed_pipeline_that_takes_seconds_is_cut_short_under_a_hold() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let (client, tags) = (script.connect_raw(0), [0, 1].map(|shard| script.tag(shard)));
+    assert_eq!(script.call(client, "WB.HOLD 60000"), "OK");
+    assert_eq!(script.call(client, "WB.WRITES STRICT"), "OK");
+    script.send_raw(client, &Vec::from_iter((0..40).map(|it| format!("INCR {}n", tags[it % 2]))));
+    script.stop_sending(client);
+    script.wait(15_000);
+    assert_eq!(script.call_at(0, &format!("GET {}n", tags[1])), "20", "its tail is refused");
+}
+
+/// One shard saves its part of the run, and the other's is in a lane that is sealed.
+#[test]
+#[should_panic(expected = "its run is torn")]
+fn known_bug_a_held_pipeline_across_shards_is_cut_short_if_it_leaves_as_a_cut_begins() {
+    let mut script = Script::new(Plan::new(2, 4));
+    let (hosts, tags) = (script.file().hosts(1).to_vec(), [0, 1].map(|shard| script.tag(shard)));
+    let holder = script.connect(0, Reads::Linearizable, millis(60_000));
+    script.wait(100);
+    hosts[1..].iter().for_each(|&peer| script.cut(hosts[0], peer));
+    let held = script.send(holder, appends(&tags, 20));
+    script.wait(3000);
+    script.heal();
+    script.wait(5000);
+    assert!(script.all_succeeded(held), "its run is torn");
+}
