@@ -97,15 +97,21 @@ class Trial:
                 finally:
                     process.kill()
 
+    def signal_workers(self, number: int) -> None:
+        for name in self.fleet.addresses:
+            os.killpg(self.fleet.processes["work", name].pid, number)
+
     def fill_shard(self) -> None:
-        """The workers start on a backlog while another key has taken all the room."""
+        """The workers wake to a backlog while another key has taken all the room."""
         fleet = self.fleet
+        self.start_workers()
+        self.signal_workers(signal.SIGSTOP)
         for kind in KINDS * 4:
             fleet.submit(kind)
         fleet.wait_for_producers()
         while not ask(fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
             fleet.check_alive()
-        fleet.start_everywhere("work")
+        self.signal_workers(signal.SIGCONT)
         time.sleep(FULL_SECONDS)
         ask(fleet, "DEL", "filler")
         self.judge()

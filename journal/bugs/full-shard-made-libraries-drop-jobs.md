@@ -9,7 +9,7 @@
 **Fix.** The set-ups wait for room, with the job in hand. Huey has gained one for that.
 We first had Celery run its task without the record, so that it would go on draining. Such a task is then missing when the worker puts back what it has fetched, which is a new loss.
 
-**Test.** `scripts/queues setups` starts each library's workers on a full shard. That fails for the former set-ups of Huey and Celery. It also showed that Huey must wait to store a task's error, which the finder's script had not.
+**Test.** `scripts/queues setups` wakes each library's workers to a backlog in a full shard. That fails for the former set-ups of Huey and Celery. It also showed that Huey must wait to store a task's error, which the finder's script had not.
 Dramatiq's former set-up passes it, since it fetches nothing then. Only the finder's script, whose workers are amid their jobs, shows its fault and its fix.
 
 **Cost.** These workers do not drain a shard that their own backlog has filled, once each holds a job or a result that it cannot record. Huey's and Dramatiq's producers wait where they got `OOM`.
