@@ -1,5 +1,6 @@
 """A transport and a task class under which a Celery worker neither loses nor repeats a task when a node fails."""
 
+from collections.abc import Callable
 from functools import cache, partial
 from logging import getLogger
 from typing import Any
@@ -27,8 +28,22 @@ class QoS(stock.QoS):  # type: ignore[misc]
         persist(partial(super().restore_by_tag, *args, **options))
 
 
+def send(write: Callable[[], None]) -> None:
+    """A running task waits for room, since it sends its own retry and the next link of its chain. Others get `OOM`."""
+    if celery.current_task:
+        await_room(write)
+    else:
+        write()
+
+
 class Channel(stock.Channel):  # type: ignore[misc]
     QoS = QoS
+
+    def _queue_bind(self, *args: Any, **options: Any) -> None:
+        send(partial(super()._queue_bind, *args, **options))
+
+    def _put(self, *args: Any, **options: Any) -> None:
+        send(partial(super()._put, *args, **options))
 
     def basic_consume(self, queue: str, no_ack: bool, callback: Any, *args: Any, **options: Any) -> Any:
         def name_claim(message: Any) -> Any:

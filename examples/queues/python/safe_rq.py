@@ -1,5 +1,6 @@
 """An RQ worker that loses no job at a warm shutdown, and queues none twice when it reconnects."""
 
+from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
@@ -19,21 +20,38 @@ def moves_a_job(name: str, key: Any = "", *_: Any) -> bool:
 class OncePipeline(redis.client.Pipeline):  # type: ignore[misc]
     """A transaction that queues or schedules a job leaves a receipt, and is sent again only if that is missing."""
 
+    receipt: str | None = None
+
+    def watch(self, *keys: Any) -> Any:
+        self.receipt = self.receipt or f"rq:receipt:{uuid4().hex}"
+        return super().watch(*keys, self.receipt)
+
     def execute(self, raise_on_error: bool = True) -> Any:
-        commands, receipt = self.command_stack, f"rq:receipt:{uuid4().hex}"
-        # redis-py does not send a watched transaction again.
-        if self.watching or not any(moves_a_job(*words) for words, _ in commands):
+        commands, scripts = self.command_stack, self.scripts
+        if not any(moves_a_job(*words) for words, _ in commands):
             return super().execute(raise_on_error)
+        # RQ repeats its own watched transactions.
+        if self.watching:
+            return self.try_once(raise_on_error)
+        while True:
+            self.reset()
+            self.watch()
+            self.multi()
+            self.command_stack, self.scripts = list(commands), scripts
+            with suppress(redis.WatchError):
+                return self.try_once(raise_on_error)
 
-        def attempt(pipeline: Any) -> None:
-            if not pipeline.exists(receipt):
-                pipeline.multi()
-                pipeline.scripts |= self.scripts
-                pipeline.command_stack += commands
-                pipeline.set(receipt, 1, ex=RECEIPT_SECONDS)
-
-        with self:
-            return redis.Redis(connection_pool=self.connection_pool).transaction(attempt, receipt)[:-1]
+    def try_once(self, raise_on_error: bool) -> Any:
+        receipt, self.receipt = self.receipt, None
+        self.set(receipt, "applied", ex=RECEIPT_SECONDS)
+        try:
+            return super().execute(raise_on_error)[:-1]
+        except redis.WatchError:
+            # redis-py also says so if the connection broke. This write aborts a try that is still on its way.
+            client = redis.Redis(connection_pool=self.connection_pool)
+            if client.set(receipt, "void", nx=True, get=True, ex=RECEIPT_SECONDS) != b"applied":
+                raise
+            return []
 
 
 class OnceRedis(redis.Redis):  # type: ignore[misc]
