@@ -153,6 +153,12 @@ def rq(trial: Trial) -> None:
             worker.terminate()
         if any(worker.wait(60) for worker in workers):
             raise Failure("a worker has failed")
+    trial.start_workers()
+    trial.judge()
+    # Killed workers would keep their scheduler's lock.
+    trial.signal_workers(signal.SIGTERM)
+    for name in fleet.addresses:
+        fleet.processes["work", name].wait(60)
     node = trial.nodes[0]
     trial.start_workers(node["client"])
     for _ in range(SCHEDULER_ROUNDS):

@@ -20,6 +20,8 @@ def moves_a_job(name: str, key: Any = "", *_: Any) -> bool:
 class OncePipeline(redis.client.Pipeline):  # type: ignore[misc]
     """A transaction that queues or schedules a job leaves a receipt, and is sent again only if that is missing."""
 
+    command_stack: list[Any]
+    scripts: set[Any]
     receipt: str | None = None
 
     def watch(self, *keys: Any) -> Any:
