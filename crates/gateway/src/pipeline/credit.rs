@@ -14,23 +14,23 @@ use crate::shards::{Order, View};
 
 #[derive(Default)]
 pub struct Pushes {
-    /// The commands below this number have been admitted.
+    /// The commands below this number are in a turn that it has been given.
     admitted_end: u64,
     /// No bundle or convoy may reach beyond those.
     is_rationed: bool,
-    /// How many pushes are queued behind those, and the slot of the last.
-    count: u32,
+    /// One past the number of the last push, and its slot.
+    end: u64,
     slot: u16,
-    /// It has asked for a job since then. A worker that waited among the producers would only add to the backlog.
+    /// It has asked for a job since its last turn. A worker that waited among the producers would only add to the backlog.
     has_taken: bool,
 }
 
 impl Pushes {
     #[inline]
-    pub fn note(&mut self, plan: &Plan) {
+    pub fn note(&mut self, number: u64, plan: &Plan) {
         self.has_taken |= plan.takes() || plan.change.as_ref().is_some_and(|it| it.is_of_lease);
         if let Some(slot) = slot_of_push(plan) {
-            (self.count, self.slot) = (self.count + 1, slot);
+            (self.end, self.slot) = (number + 1, slot);
         }
     }
 
@@ -66,6 +66,13 @@ impl Pipeline {
         shard.map_or(Ok(()), Err)
     }
 
+    /// How many pushes the op of this command carries, with those of its bundle.
+    #[inline]
+    pub(super) fn pushes_in_op(&self, number: u64) -> u32 {
+        let numbers = std::iter::once(&number).chain(self.parallel.riders_of(number));
+        numbers.filter_map(|&it| slot_of_push(self.queue.at(it).plan())).count() as u32
+    }
+
     /// Whether the next command has its reply already, or is about to be refused.
     fn needs_no_turn(&self, now: Duration, command: &Command) -> bool {
         !command.is_unsent()
@@ -82,16 +89,16 @@ impl Pipeline {
         }
         self.pushes.is_rationed = false;
         let is_of_job = |it: &&Command| it.plan().saves() || it.plan().hands_out();
-        let next = self.queue.get(first).filter(|_| self.pushes.count > 0).filter(is_of_job);
+        let next = self.queue.get(first).filter(|_| first < self.pushes.end).filter(is_of_job);
         let has_begun = || self.parallel.is_active() || self.convoys.has(first);
         let Some(command) = next.filter(|_| !has_begun()) else { return Ok(()) };
         let shard = shards.map().owner(self.pushes.slot);
-        let turn = shards.get(shard).pushes_in_turn(now);
-        let Some(turn) = turn.filter(|_| !self.pushes.has_taken) else {
-            shards.order(Order::NotePushes(shard, self.pushes.count));
-            self.pushes = Pushes { admitted_end: self.queue.tail(), ..Pushes::default() };
+        let Some(turn) = shards.get(shard).pushes_in_turn(now) else { return Ok(()) };
+        if std::mem::take(&mut self.pushes.has_taken) {
+            self.pushes.admitted_end = self.queue.tail();
             return Ok(());
-        };
+        }
+        self.pushes.is_rationed = true;
         let is_in_shard = |it: &Command| {
             slot_of_push(it.plan()).is_some_and(|it| shards.map().owner(it) == shard)
         };
@@ -107,8 +114,7 @@ impl Pipeline {
         let ends = commands.filter(|it| is_in_shard(it.1)).map(|it| it.0).take(turn as usize);
         let (end, count) = ends.zip(1..).last().expect("one is near");
         shards.order(Order::NotePushes(shard, count));
-        let left = self.pushes.count.saturating_sub(count).max((end < self.queue.tail()).into());
-        (self.pushes.admitted_end, self.pushes.count, self.pushes.is_rationed) = (end, left, true);
+        self.pushes.admitted_end = end;
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cluster::ShardId;
 
 use super::Pipeline;
-use super::dispatch::Wait;
+use super::dispatch::{LOOK_AHEAD, Wait};
 use super::failure::Failure;
 use super::plan::Plan;
 use crate::shards::{Shard, Shards};
@@ -22,8 +22,10 @@ pub const SIZES: [usize; 4] = [256, 1 << 10, 4 << 10, 16 << 10];
 const CROWD: usize = 16;
 const TURNS_PARSED: usize = 4;
 
-/// A connection is shed only if it had this many unanswered commands.
-const SHED_COMMANDS_MIN: usize = 16;
+/// A connection is shed only if it had this many unanswered pops.
+const SHED_POPS_MIN: usize = 16;
+/// It stays so for this long, even if some pops get through. Otherwise it would at once make the others' late again.
+const SHED_LASTS: Duration = Duration::from_secs(10);
 
 /// A pop is refused if it waits for long, so a booking that stores more than this stays out of its way.
 const LIGHT_BOOKING_BYTES: usize = 512;
@@ -48,12 +50,12 @@ impl Line {
     }
 }
 
-/// In each line, those that have gone longest without a write are served first. But any that has been
+/// In each line, those that have gone longest without a write are served first. But the pop of one that has been
 /// [shed](Pipeline::note_if_shed) comes behind those that were shed earlier, or never.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     pub line: Line,
-    shed_at: Duration,
+    shed_at: Option<Duration>,
     pub last_logged: Duration,
     /// How many of [`SIZES`] its next write exceeds.
     pub size: usize,
@@ -105,23 +107,31 @@ impl Pipeline {
         let size = SIZES.partition_point(|&it| it < bytes);
         let line = if self.goes_as_pop(next) { Line::Pops } else { Line::Others };
         let line = self.lacks_credit.unwrap_or(line);
-        Rank { line, shed_at: self.shed_at, last_logged: self.last_logged, size }
+        // Any other write may wait without limit, so it must keep its place.
+        let takes = self.queue.get(next).is_some_and(|it| it.plan().takes());
+        Rank { line, shed_at: self.shed_at.filter(|_| takes), last_logged: self.last_logged, size }
     }
 
     /// Whether its pops are being refused for load, so that its socket is best left for last.
     #[inline]
     pub fn is_shed(&self) -> bool {
-        self.is_shed
+        self.shed_at.is_some()
+    }
+
+    #[inline]
+    pub(super) fn review_shedding(&mut self, now: Duration) {
+        self.shed_at.take_if(|at| now >= *at + SHED_LASTS);
     }
 
     /// A refused pop puts the delivered ones beside it in doubt. So it is better that some connections get all their pops
     /// and others none, than that each gets half. One that waits for each reply has nothing to lose, and keeps its place.
     pub(super) fn note_if_shed(&mut self, now: Duration, number: u64, failure: Failure) {
+        let pops = || self.queue.range(number..number + LOOK_AHEAD).filter(|it| it.plan().takes());
         if failure == Failure::Crowded
             && self.queue.at(number).plan().takes()
-            && self.queue.len() >= SHED_COMMANDS_MIN
+            && pops().count() >= SHED_POPS_MIN
         {
-            (self.shed_at, self.is_shed) = (now, true);
+            self.shed_at = Some(now);
         }
     }
 

@@ -39,6 +39,9 @@ struct Counts {
     parked: u32,
     /// The jobs that all takes have got.
     jobs: u32,
+    /// The bytes that have been committed, and those of the pops and bookings among them.
+    bytes: usize,
+    pop_bytes: usize,
     commits: u32,
     prompt_commits: u32,
     /// The time of all those commits.
@@ -49,6 +52,8 @@ struct Counts {
 /// What the gateway has seen of a batch's commit.
 pub struct Commit {
     pub takes: u32,
+    pub bytes: usize,
+    pub pop_bytes: usize,
     pub took: Duration,
     /// It has met no queue.
     pub is_prompt: bool,
@@ -109,6 +114,12 @@ impl Balance {
         now < self.overload_ends
     }
 
+    /// Whether the last sign of overload is fresh.
+    #[inline]
+    pub fn shows_overload(&self, now: Duration) -> bool {
+        now + OVERLOAD_LASTS < self.overload_ends + PERIOD * 4
+    }
+
     #[inline]
     pub fn admits_pushes(&self) -> bool {
         self.pushes.is_enough()
@@ -134,14 +145,15 @@ impl Balance {
         }
     }
 
+    /// So many have been admitted. They may leave much later, or never.
     pub fn note_pushes(&mut self, count: u32) {
-        self.counts.pushes += count;
         self.pushes.left -= f64::from(count);
     }
 
     #[inline]
-    pub fn note_take(&mut self) {
-        self.polls.left -= 1.0;
+    pub fn note_sent(&mut self, pushes: u32, takes: bool) {
+        self.counts.pushes += pushes;
+        self.polls.left -= f64::from(takes);
     }
 
     pub fn note_parked(&mut self) {
@@ -160,6 +172,8 @@ impl Balance {
     pub fn note_commit(&mut self, commit: Commit) {
         let counts = &mut self.counts;
         counts.takes += commit.takes;
+        counts.bytes += commit.bytes;
+        counts.pop_bytes += commit.pop_bytes;
         counts.commits += 1;
         counts.took += commit.took;
         counts.prompt_commits += u32::from(commit.is_prompt);
@@ -196,7 +210,9 @@ impl Balance {
         let is_prompt = counts.prompt_commits * 2 > counts.commits;
         let is_beside_jobs = |writes: u32, range: RangeInclusive<f64>| {
             let is_near = f64::from(writes) <= f64::from(counts.jobs) * range.end();
-            (counts.shows_overload && is_near).then_some(*range.start())
+            // Beside large writes it is a link or a disk that is full, and the window's halves share those well.
+            let is_light = counts.pop_bytes >= counts.bytes / 16;
+            (counts.shows_overload && is_near && is_light).then_some(*range.start())
         };
         self.pushes.step(is_prompt, PUSHES_FOR_JOB);
         self.pushes.for_job = self.pushes.for_job.or(is_beside_jobs(counts.pushes, PUSHES_FOR_JOB));

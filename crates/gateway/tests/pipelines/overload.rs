@@ -104,7 +104,7 @@ impl Scene {
                 None => it.unanswered == 0 && workers.next().is_some(),
             };
             if is_due {
-                it.unanswered += 1;
+                it.unanswered += it.command.lines().count();
                 it.unread += &it.command;
             }
             if !it.unread.is_empty() && self.rig.gateway.wants_input(it.id) {
@@ -181,6 +181,28 @@ fn pushes_wait_for_the_workers_whom_they_would_slow() {
     assert!(tally.jobs >= 425 && tally.pushes >= 425 && tally.errors == 0, "{tally:?}");
 }
 
+/// They offer 8,000 jobs a second, which used to hide that the workers were a fair part of the load.
+#[test]
+fn they_wait_however_many_are_offered() {
+    let mut scene = Scene::new(1000);
+    scene.add_workers(100, None);
+    scene.add(4, &vec![format!("RPUSH {FIRST} x"); 200].join("\r\n"), Some(10));
+    scene.run(3);
+    let tally = scene.run(4);
+    assert!(tally.jobs >= 400, "{tally:?}");
+}
+
+/// Overload shows only in late commits, and what has been sent by then must still be applied.
+#[test]
+#[should_panic(expected = "the workers are slowed")]
+fn known_bug_workers_keep_their_pace_from_the_start_of_a_surge() {
+    let mut scene = Scene::new(1000);
+    scene.add_workers(100, None);
+    scene.add_producers(10);
+    let tally = scene.run(5);
+    assert!(tally.jobs >= 450, "the workers are slowed: {tally:?}");
+}
+
 #[test]
 fn they_do_not_wait_for_a_few_workers() {
     let mut scene = Scene::new(1000);
@@ -233,23 +255,60 @@ fn pops_that_find_nothing_leave_room_for_pushes() {
     assert!(tally.jobs >= 425, "{tally:?}");
 }
 
-/// The jobs that a connection gets beside a refusal are listed as in doubt.
-#[test]
-fn refusals_fall_on_some_connections_and_spare_the_others() {
-    let mut scene = polled_at_twice_the_peak();
-    let (mut jobs, mut in_doubt, mut shed) = (0, 0, 0);
+/// The jobs of the next 20 s, and those that a connection gets beside a refusal. The latter are listed as in doubt.
+fn jobs_and_doubts(scene: &mut Scene) -> (usize, usize) {
+    let (mut jobs, mut in_doubt) = (0, 0);
     for _ in 0..10 {
         jobs += 2 * scene.run(2).jobs;
         let refused = scene.connections.iter().filter(|it| it.tally.errors > 0);
         in_doubt += refused.map(|it| it.tally.jobs).sum::<usize>();
-        let priorities = scene.connections.iter().map(|it| scene.rig.gateway.priority(it.id));
-        shed += priorities.filter(|&it| it == Priority::Shed).count();
     }
-    assert!(in_doubt < jobs / 3 && shed > 0, "{in_doubt} of {jobs}, {shed}");
+    (jobs, in_doubt)
+}
+
+#[test]
+#[should_panic(expected = "jobs are in doubt")]
+fn known_bug_no_delivered_job_is_listed_at_twice_the_peak() {
+    let (_, in_doubt) = jobs_and_doubts(&mut polled_at_twice_the_peak());
+    assert_eq!(in_doubt, 0, "jobs are in doubt");
+}
+
+#[test]
+fn refusals_fall_on_some_connections_and_spare_the_others() {
+    let mut scene = polled_at_twice_the_peak();
+    let (jobs, in_doubt) = jobs_and_doubts(&mut scene);
+    assert!(in_doubt < jobs / 3, "{in_doubt} of {jobs}");
+    assert!(scene.connections.iter().any(|it| scene.rig.gateway.priority(it.id) == Priority::Shed));
 
     scene.service /= 100;
     scene.run(3);
     assert_eq!(scene.run(2).errors, 0);
+}
+
+#[test]
+fn a_connection_whose_pops_were_refused_keeps_its_place_for_other_writes() {
+    let mut scene = polled_at_twice_the_peak();
+    let is_shed = |it: &Connection| scene.rig.gateway.priority(it.id) == Priority::Shed;
+    let position = scene.connections.iter().position(is_shed).unwrap();
+    let it = &mut scene.connections[position];
+    (it.command, it.every) = (format!("RPUSH {FIRST} {}\r\n", "x".repeat(1000)), None);
+    scene.run(8);
+    assert!(scene.connections[position].tally.pushes > 0);
+    scene.run(5);
+    assert_ne!(scene.rig.gateway.priority(scene.connections[position].id), Priority::Shed);
+}
+
+#[test]
+fn a_pop_is_not_refused_for_its_wait_behind_a_blocking_one() {
+    let mut scene = Scene::new(1000);
+    scene.add_producers(10);
+    scene.run(5);
+    let worker = scene.rig.client();
+    // The shard answers at once, so the pipeline is made as old as a long wait would make it.
+    scene.rig.gateway.handle_unread_since(worker, scene.rig.now - Duration::from_secs(3));
+    scene.rig.send(worker, &format!("BLPOP {FIRST} 0\r\nLPOP {FIRST}\r\n"));
+    scene.run(3);
+    assert_eq!(scene.rig.gateway.output(worker), b"$3\r\njob\r\n$3\r\njob\r\n");
 }
 
 /// Its job would only go to the ledger.
