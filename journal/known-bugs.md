@@ -42,7 +42,6 @@ These are open.
 | 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908; 63000128, 408, 532 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
 | 61000142; 62000196, 626, 873 | A retried `WB.ONCE` got a final error, after [a jump in the clock of a node that had yet to hear the time](bugs/new-jump-ends-a-hold.md). We first blamed the moment at which a retry's age is taken, and a cure for that changed nothing | `known_bug_a_jump_before_a_new_node…` |
 | 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
-| 63000437 | The archive offered a moment, 0.25 s before shard 3 was removed, at which no shard in it had that one's slots. `restore` makes the same check as the judge, and refuses. Not traced | None |
 | 63000100 | A `WATCH` of a contended key got `TRYAGAIN` amid polite restarts. Not traced | None |
 | 63000568 | A held `WB.ONCE` was answered 15 s after a storm had ended. Not traced | None |
 | 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/reference/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
@@ -57,6 +56,7 @@ These were dealt with.
 | 61000592; 62000259, 265, 387, 439 | [The judge](review-of-changed-tests.md#what-was-restored-after-release-020). On a later build, 265 has a late `FLUSHALL` at held keys |
 | 62000562, 932 | The new rule for `OOM` did not yet allow one behind a refused write across shards |
 | 62000763 | [A jump ended the hold of an unparsed command](bugs/jump-ended-the-hold-of-unparsed-commands.md) |
+| 63000437 | Probably [a moment without a removed shard](bugs/archive-offered-a-moment-without-a-removed-shard.md), which a scripted scene shows. The seed itself was not traced |
 | 61000467; 62000862 | Probably [flushes that overlapped](bugs/overlapping-flushes-got-unknown.md). At `b97496cc` neither has that failure, and 62000862 lists a delivered job as in doubt, which [is fixed](bugs/returning-replica-made-pops-late.md) |
 
 About 470 seeds with few features found two more bugs: [an exiting node took a connection](bugs/exiting-node-took-a-connection.md), and [commands behind an interrupted pop were refused](bugs/writes-behind-an-ended-wait-were-refused.md).

@@ -11,6 +11,10 @@ If the first machine is restored too, that yields as soon as the two meet, as it
 
 `restore` on a node that is only a gateway failed, since that hosts no shard. It now says that nothing is needed. Such a node's news counts as a spare's, so its old folder brings back no file that the restore has left behind.
 
-**Cost.** An operator who restores both the first machines and their successors, with no plan, and starts the two sets cut off from each other, gets two clusters. That was so before if the successors had kept their folders. A plan rules it out.
+**A second fix.** If all of a shard's seats had changed hands, the first machines and their successors could now each found it, one set after the other. The later one then deleted the other's confirmed writes.
+We thought that a plan ruled this out. An independent test showed that it never had: a first machine that `restore` passed over forgot the plan's holders, and restored itself as it started.
+Such a machine now recalls those holders first. Without a plan it takes them from the source, for any shard whose seats have all changed hands. In any other shard the two sets share a machine.
 
-**Tests.** `restored_spares_take_their_seats_though_no_machine_remembers_them` and the next, in `crates/waybill/tests/seats/restoring.rs`.
+**Cost.** To restore such a shard on its first machines, the operator must ban the successors. `restore` says so.
+
+**Tests.** `restored_spares_take_their_seats_though_no_machine_remembers_them` and the next two, in `crates/waybill/tests/seats/restoring.rs`.

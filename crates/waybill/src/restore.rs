@@ -150,6 +150,11 @@ impl Args {
         };
         if seat_of(config, name)?.is_none() {
             pass_over_spare(&restore);
+            if seat_of(known, name)?.is_some() {
+                println!(
+                    "If its successor is gone for good, add that to `security.banned`, and restore again on an empty folder, with no plan."
+                );
+            }
             return Ok(());
         }
         let restored = restore.run(Some(&news))?;

@@ -21,6 +21,9 @@ use super::trials::Trials;
 use super::{Call, Held, Hindrance, Notice, Reply, Rule, lapse, round};
 use crate::storage::Fetch;
 
+/// Copies that have not fitted the disk for this long are made anew, since the shards may have shrunk.
+const UNFIT_COPIES_LAST: Duration = Duration::from_secs(60);
+
 /// Why a node runs as a spare.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cause {
@@ -58,6 +61,8 @@ struct Rebuild {
     /// What the last attempt at the next shard has brought.
     partial: Option<(ShardId, Fetch)>,
     failures: usize,
+    /// Since when the disk has been unfit for it.
+    unfit_since: Option<Duration>,
 }
 
 /// The seat that the node has just left, while it is still the last holder that it knows of.
@@ -256,6 +261,12 @@ impl Spare {
         // The copies outlast a hindrance, for as long as the same holder is away.
         let is_same = |a: Vacancy, b: Vacancy| (a.seat, a.generation) == (b.seat, b.generation);
         self.rebuild.take_if(|own| !prospects.iter().any(|it| is_same(it.vacancy, own.vacancy)));
+        let is_unfit =
+            self.rebuild.as_ref().is_some_and(|it| !self.has_disk_for(now, it.vacancy.seat()));
+        self.rebuild.take_if(|it| {
+            it.unfit_since = is_unfit.then(|| it.unfit_since.unwrap_or(now));
+            it.unfit_since.is_some_and(|since| now > since + UNFIT_COPIES_LAST)
+        });
 
         let (mut due, mut held) = (BTreeMap::new(), Vec::new());
         for &Prospect { vacancy, standing } in prospects {
@@ -312,7 +323,13 @@ impl Spare {
     /// Begins the next copy that the seat needs. Returns whether all are whole.
     fn continue_copying(&mut self, vacancy: Vacancy) -> bool {
         self.rebuild.take_if(|it| it.vacancy.seat != vacancy.seat);
-        let new = || Rebuild { vacancy, whole: Vec::new(), partial: None, failures: 0 };
+        let new = || Rebuild {
+            vacancy,
+            whole: Vec::new(),
+            partial: None,
+            failures: 0,
+            unfit_since: None,
+        };
         let (rebuild, seat) = (self.rebuild.get_or_insert_with(new), vacancy.seat());
         rebuild.vacancy = vacancy;
         let (config, region) = (&self.config, &self.notice.node.region);

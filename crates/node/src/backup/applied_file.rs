@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use archive::Machines;
 use bucket::Access;
-use cluster::{Config, Edition, Holder, Holders, News, Node, StoreChoice};
+use cluster::{Config, Edition, Holder, Holders, News, Node, NodeId, StoreChoice};
 use store::Changes;
 
 use super::note::today;
@@ -193,15 +193,16 @@ impl<'a> RestoredNews<'a> {
     pub fn new(path: &Path, name: &'a str, source: &Source, is_whole: bool) -> Result<Self> {
         let (own, scope) =
             (OwnFile::read(path)?, if is_whole { Scope::Whole } else { Scope::Shards });
-        let Choice { news, outcome, plan, .. } =
+        let Choice { mut news, outcome, mut plan, config, is_same_fleet } =
             Choice::make(&own, Some(name), own.read_news(name)?, source, scope)?;
         if is_whole {
             // Whoever needs the holders says why they cannot be read.
-            note_addresses(
-                &own,
-                &setting::holders(source, &own.config.cluster).unwrap_or_default(),
-                &plan,
-            )?;
+            let holders = setting::holders(source, &own.config.cluster).unwrap_or_default();
+            note_addresses(&own, &holders, &plan)?;
+            if is_same_fleet {
+                plan.holders = whole_shards_of_successors(&config, &news, name, &holders);
+                news.holders.merge(&plan.holders);
+            }
         }
         Ok(RestoredNews { own, name, news, outcome, plan })
     }
@@ -268,6 +269,29 @@ impl<'a> RestoredNews<'a> {
     pub(super) fn save_with(&self, changes: &mut Changes) -> Result<()> {
         self.own.save_news_with(changes, self.name, &self.news)
     }
+}
+
+/// The source's `holders` of each of this machine's shards in which all seats have changed hands. The machine must yield
+/// to those, or they and the first machines could each found the shard. In any other shard the two sets share a machine.
+fn whole_shards_of_successors(
+    config: &Config,
+    news: &News,
+    name: &str,
+    holders: &Holders,
+) -> Holders {
+    let successor = |&seat: &NodeId| {
+        holders.get(seat).filter(|it| {
+            it.generation > config.nodes[seat].generation
+                && config.check_not_banned(&it.node.name).is_ok()
+                && !news.restored_seats.contains_key(&(seat.0 as u32))
+        })
+    };
+    let mut found = Holders::default();
+    for &shard in config.seat_of(name, None).iter().flat_map(|&it| &config.nodes[it].shards) {
+        let all: Option<Vec<_>> = config.full_hosts(shard).iter().map(successor).collect();
+        all.into_iter().flatten().for_each(|it| _ = found.insert(it));
+    }
+    found
 }
 
 /// A machine that has joined may have lost the only addresses of its peers with its data folder.

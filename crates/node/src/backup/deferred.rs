@@ -12,11 +12,12 @@ use bucket::Access;
 use cluster::{Config, News, StoreCredentials};
 use order::Time;
 use prost::Message;
-use store::Folder;
+use store::{Changes, Folder};
 use tracing::{info, warn};
 
 use super::running::Running;
 use super::{Plan, Restore, Saved, Source};
+use crate::news::Desk;
 use crate::small_file::{Found, SmallFile};
 
 const FILE: SmallFile<Deferred> = SmallFile::named("deferred-restore");
@@ -74,6 +75,24 @@ impl Restore<'_> {
         FILE.write(data, &deferred)?;
         Ok(true)
     }
+}
+
+/// A restore that fills the folder takes the place of one that was left for the start.
+pub(super) fn forget_with(changes: &mut Changes, data: &Path) {
+    changes.remove(&FILE.path(data));
+}
+
+/// Call it before the node decides whether it has a seat. One that a restore has passed over must not take back the seat
+/// of its table, or the first machines could found a second cluster while their successors are away.
+pub(crate) fn recall_planned_holders(desk: &Desk) -> Result<()> {
+    let (config, news) = (desk.config(), desk.news());
+    if let Found::Sound(deferred) = FILE.read(data_folder(&config, desk.name())?)?
+        && news.restored_seats.is_empty()
+    {
+        // The desk logs a failure, and goes by the news regardless.
+        _ = desk.publish(&deferred.plan.holders.into());
+    }
+    Ok(())
 }
 
 /// Call it before the node takes up a seat. Returns whether it has restored itself, and so must begin anew.

@@ -20,6 +20,7 @@ pub fn run(path: &Path, name: &str, mut inheritance: Inheritance) -> Result<Then
         _ => None,
     };
     let desk = Desk::open(path, name)?;
+    crate::backup::recall_planned_holders(&desk)?;
     let cause = match ended {
         Some(tenure) => look_into_retirement(&desk, tenure),
         None if Then::inherited() == Some(Then::StepAside) => Cause::SteppedAside,

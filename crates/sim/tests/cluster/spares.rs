@@ -151,6 +151,22 @@ fn a_spare_whose_disk_has_just_hung_or_is_too_small_leaves_the_seat_to_another()
 }
 
 #[test]
+fn a_spare_that_was_too_small_takes_the_seat_once_the_shard_has_shrunk() {
+    play(plan(1, 1), |script| {
+        let [spare] = spares(script);
+        push(script, 0..300);
+        script.set_spare_disk(spare, Some((8 << 20) + 1000));
+        script.destroy(SEAT);
+        await_that(script, "it is not held", |it| is_held(it, spare, Hindrance::DiskFails))?;
+        let (client, tag) = (script.client(0), script.tag(0));
+        let calls = script.send(client, vec![write(format!("DEL {tag}q"))]);
+        script.finish(calls);
+        script.run_for(millis(55_000))?;
+        await_holder(script, SEAT, spare)
+    });
+}
+
+#[test]
 fn a_node_keeps_its_seat_if_its_disk_recovers_during_the_copy() {
     play(plan(1, 1), |script| {
         let [spare] = spares(script);

@@ -80,6 +80,35 @@ fn restored_spares_take_their_seats_though_no_machine_remembers_them() {
 }
 
 #[test]
+fn first_machines_found_no_second_cluster_while_their_restored_successors_are_away() {
+    let (cluster, firsts) = (start(1, 1, NEVER), "us-east-0,us-west-0,eu-0,ap-0");
+    for name in firsts.split(',') {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {name}"));
+    }
+    succeeds(&cluster, "backup --name ap-spare-0 --to whole");
+    succeeds(&cluster, "plan-restore --from whole --archive none --to plan");
+    let successors = firsts.replace("-0", "-spare-0");
+    for options in ["", " --plan plan"] {
+        cluster.kill("all").unwrap();
+        for name in firsts.split(',').chain(successors.split(',')) {
+            cluster.wipe(name).unwrap();
+            succeeds(&cluster, &format!("restore --name {name} --from whole{options}"));
+        }
+        let waits = |name| cluster.log(name).matches("waiting as a spare").count();
+        for name in firsts.split(',') {
+            let before = waits(name);
+            cluster.start(name).unwrap();
+            eventually("a first machine to be a spare", || (waits(name) > before).then_some(()));
+        }
+        cluster.start(&successors).unwrap();
+        eventually("a read", || {
+            cluster.connect("eu-spare-0").ok()?.call_ok(&["LLEN", "jobs"]).ok()
+        });
+    }
+}
+
+#[test]
 fn a_gateway_needs_no_restore_and_brings_back_no_later_file() {
     let cluster = TestCluster::start_with(1, |it| it.gateways = Some(1));
     call(&mut cluster.patient("ap-0"), "RPUSH jobs kept");
