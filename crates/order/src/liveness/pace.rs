@@ -37,6 +37,7 @@ const LEFT_BEHIND_UNTIL: Duration = Duration::from_millis(50);
 pub(crate) struct Pace {
     has_caught_up: bool,
     is_left_behind: bool,
+    trails: bool,
     lags_since: Option<Duration>,
 }
 
@@ -47,6 +48,7 @@ impl Pace {
         let furthest = view.config.others().map(|peer| view.gossip[peer].applied).max();
         let lag = furthest.map(|it| (it + inbound_delay(view)).since(view.core.applied_time()));
         let (now, lag) = (view.now.mono, lag.unwrap_or_default());
+        self.trails = !lag.is_zero();
         // Where full links cause so short a lag, a detour would only fill them more.
         let lags = lag > LAGS_FROM && view.core.has_commit();
         self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
@@ -56,6 +58,10 @@ impl Pace {
 
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
+    }
+
+    pub fn trails(&self) -> bool {
+        self.trails
     }
 
     pub fn is_left_behind(&self) -> bool {

@@ -25,6 +25,21 @@ fn a_node_that_runs_for_a_tenth_of_the_time_refuses_no_pop() {
     assert_eq!(findings.errors, [].into());
 }
 
+/// It seems well between its stalls, and a longer wait to reopen would break the promise of a recovery in 5 s.
+#[test]
+#[should_panic(expected = "its lane has closed")]
+fn known_bug_a_node_that_keeps_stalling_closes_its_lane_only_once() {
+    let findings = play("--shards 1 --rate 100 --workers 200 --fits 3:100-500:20 --duration 15");
+    assert!(findings.closures.len() <= 1, "its lane has closed {} times", findings.closures.len());
+}
+
+#[test]
+#[should_panic(expected = "lanes were closed")]
+fn known_bug_machines_that_all_begin_to_stall_close_no_lane() {
+    let findings = play("--rate 200 --workers 200 --fits 0-19:10-100:8 --duration 2");
+    assert!(findings.closures.is_empty(), "{} lanes were closed", findings.closures.len());
+}
+
 /// Both commits go through another region, and so does the read of a hash in the queue's shard.
 #[test]
 #[should_panic(expected = "its region's jobs take")]
