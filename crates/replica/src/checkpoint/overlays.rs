@@ -105,7 +105,7 @@ impl Plan<'_> {
 }
 
 pub(super) fn overlaid(saved: &Checkpoints) -> impl Iterator<Item = u16> {
-    saved.parts().filter(|&it| it == Parts::of(it as u16).overlay).map(|it| it as u16)
+    saved.parts_in(Parts::of(0).overlay..=Parts::of(u16::MAX).overlay).map(|it| it as u16)
 }
 
 /// How much more of the disk a slot takes than its data, with the overlay that it has or else one of the `planned` size.

@@ -13,6 +13,7 @@ mod manifest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -76,6 +77,10 @@ impl Checkpoints {
 
     pub fn parts(&self) -> impl Iterator<Item = PartId> {
         self.manifest.parts.keys().copied()
+    }
+
+    pub fn parts_in(&self, range: RangeInclusive<PartId>) -> impl Iterator<Item = PartId> {
+        self.manifest.parts.range(range).map(|(&part, _)| part)
     }
 
     pub fn part_bytes(&self, part: PartId) -> Option<u64> {
@@ -151,10 +156,13 @@ impl Checkpoints {
             next.pack_bytes = packs_to_keep(&next, self.options.garbage_bytes);
             let moves = |_: &PartId, it: &mut Extent| !next.pack_bytes.contains_key(&it.pack);
             let moved = Vec::from_iter(next.parts.extract_if(.., moves).map(|(part, _)| part));
-            if moved.is_empty() {
+            let kin = moved.iter().flat_map(|&part| kin(part));
+            let kin = Vec::from_iter(kin.filter(|part| self.manifest.parts.contains_key(part)));
+            let leaves_more_garbage = kin.iter().any(|part| next.parts.contains_key(part));
+            wanted.extend(moved.into_iter().chain(kin));
+            if !leaves_more_garbage {
                 break;
             }
-            wanted.extend(moved.iter().flat_map(|&part| kin(part)).chain(moved.iter().copied()));
         }
         Ok((Draft::new(self, next), wanted.into_iter().collect()))
     }
