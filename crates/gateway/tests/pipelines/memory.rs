@@ -66,6 +66,20 @@ fn clients_that_do_not_read_are_closed_to_make_room_for_one_that_does() {
     assert!(events.any(|it| it == Event::Abort(stuck[0])));
 }
 
+/// A full socket takes more only when a third of its buffer is free, and the gateway hears of nothing else.
+#[test]
+#[should_panic(expected = "it was closed")]
+fn known_bug_a_client_that_reads_slowly_is_not_taken_for_stuck() {
+    let mut rig = Rig::with_output_of(MIB);
+    let slow = clients_that_send(&mut rig, &format!("GET {FIRST}\r\n"))[0];
+    for second in 1..=12 {
+        run(&mut rig, 1000, 2, &[]);
+        rig.gateway.handle_acknowledged(rig.now, slow, second * 5000);
+    }
+    let mut events = std::iter::from_fn(|| rig.gateway.poll_event());
+    assert!(events.all(|it| it != Event::Abort(slow)), "it was closed");
+}
+
 #[test]
 fn unread_replies_of_writes_stay_within_the_bound_and_a_reader_gets_its_own() {
     let mut rig = Rig::with_output_of(MIB);
