@@ -1,6 +1,6 @@
 # What a commit waits for on busy machines
 
-**Decision.** A replica on a thread of its own applies in slices of 2 ms, and serves its peers and its disk between them. Questions about pledges lengthen no head start.
+**Decision.** A replica on a thread of its own applies in slices of 2 ms, and serves its peers and its disk between them. Questions about pledges lengthen no head start. One that trails its peers [takes whole turns](#it-was-the-slices).
 Gateways leave a replica that is 150 ms behind with its applying. **The target of 600 ms is still missed in the region whose replica is dead or starved.**
 
 ## The problem
@@ -80,3 +80,21 @@ A longer wait would break the promise of a recovery in 5 s.
 
 Flat out, one job at a time, on a quiet machine, some region's reads had a p99 of 65 to 114 ms in five of six runs. It was under 35 in all six runs of `c9ae3623` and of `486245fd`, the commit before gateways left a lagging replica.
 That is a trip to another region, so the gateways leave a replica that is only as busy as the others. The job's p99 there rose from about 1,000 to between 1,080 and 1,650, and its rate was within 5%.
+
+## It was the slices
+
+We had blamed that cost on the leaving. Then each replica logged its lag ten times a second, under `whole-job --closed` with three shards on a quiet machine. One replica at a time really fell 200 to 400 ms behind all three peers, for a second or more.
+It did so whether its gateways left or stayed. Each row gives the worst region of each run.
+
+| | Runs | The job's p99 | Read p99 | The largest lag, beyond a heartbeat's way | Jobs a second |
+|---|---|---|---|---|---|
+| Never leaving for a short lag | 6 | 1,007 to 1,792 | 20 to 28 | Up to 400 | 14,000 to 16,600 |
+| Leaving, in turn with those | 6 | 986 to 1,591 | 19 to 111 | Up to 350 | 14,700 to 16,600 |
+| Leaving only a replica that lags all its peers | 6 | 1,149 to 1,860 | 18 to 107 | | 14,300 to 16,300 |
+| Leaving, in turn with the rows below | 8 | 931 to 1,466 | 17 to 62 | 94 to 319 | 15,000 to 16,400 |
+| No slices at all | 8 | 912 to 1,017 | 20 to 34 | 0 to 32 | 15,900 to 16,600 |
+| A replica that trails applies a whole turn's work in each slice | 8 | 984 to 1,171 | 24 to 82 | 23 to 82 | 15,600 to 16,500 |
+| It applies four times that | 8 | 973 to 1,296 | 23 to 112 | 8 to 68 | 15,000 to 16,600 |
+
+So leaving only moves that region's reads, and the lag comes from the slices. Doing without them would give up their gain at the target's rate. **A replica that trails a peer now takes whole turns**, and serves its gateways after each.
+That is the fifth row while it trails. **This exact form was not timed on a quiet machine.** On a busy one, with a node on a seventh of a core under 25,000 pops a second, the other regions' p99 was 215 to 308 in four runs, against 235 to 440 before. A fifth pair had 815 against 241, which was not traced.

@@ -25,3 +25,6 @@
 Four more runs did not show that again, and we did not trace it. One run of the whole job with the second fix had 1,101 failures.
 
 **Tests.** `starved::a_node_that_runs_for_a_tenth_of_the_time_refuses_no_pop` in the simulator, and two in `gateway/src/shards/window.rs`.
+
+**Where it stops.** Later runs gave one of four nodes less and less of a core, under 25,000 pops a second on the plain address. With a fifth, its pops had a p99 of about 1 s, and none failed in four runs. With a seventh they took 1.3 to 2 s, and three runs of ten had failures.
+With a tenth, half failed. No pop failed in another region. So a node fails when it cannot carry its own clients, and a run near that edge goes either way.

@@ -145,6 +145,19 @@ fn so_does_one_whose_shorter_lag_lasts_but_not_one_that_has_only_stalled() {
 }
 
 #[test]
+fn a_replica_trails_before_it_is_left_behind_and_only_while_it_is_slow() {
+    let mut shard = Shard::start(10);
+    let trailing = |it: &Shard| Vec::from_iter((0..4).filter(|&lane| it.replicas[lane].trails()));
+    assert_eq!(trailing(&shard), []);
+    let prompt = std::mem::replace(&mut shard.slow_applies, 0);
+    shard.run(150);
+    assert_eq!((trailing(&shard), shard.replicas[SLOW].is_left_behind()), (vec![SLOW], false));
+    shard.slow_applies = prompt;
+    shard.run(300);
+    assert_eq!(trailing(&shard), []);
+}
+
+#[test]
 fn no_replica_is_left_behind_in_a_shard_that_stands_still() {
     let mut shard = Shard::start(10);
     shard.replicas.iter_mut().for_each(|order| order.limit_log(NO_ROOM));
