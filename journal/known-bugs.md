@@ -296,3 +296,13 @@ No sweep of 20,000 has passed. Fixes landed between these, and the judge of cloc
 | `da6deb88` | About 7,700 from 11000000 | 8 | One left a hole, and one ended a life early. [Both are fixed](tracing-a-sweep.md#the-sixth-sweep) |
 | `6b06d6e5` | About 19,800 from 12000000 | 18 | One lost a job (`37b7a1f4`), and one missed a late reply (`94d387c5`). Seven probably came from RTTs of zero (`4242029c`). The judges had just been tightened |
 | `4f6026b4` | About 19,500 from 13000000 | 28 | Their causes are in [the index of bugs](bugs/README.md) |
+
+## Default seeds from 73,000,000, at `90fc345c`
+
+These four are open. Each is a late answer or a true error.
+
+| Seed | What the trace shows |
+|---|---|
+| 73000029 | In a rolling restart on slow machines, a second lane of the shard was suspected as silent and sealed while one replica was starting. A write that had a successor in another shard could not be sent again, and got `TRYAGAIN`. Why that lane fell silent was not traced |
+| 73000134 | An `MSET` across shards took 1.7 s, in which its node sent holds for its keys again and again. That looks like turns among rivals, for which 10 s are promised |
+| 73000080, 73000133 | An answer was 0.6 ms late, and one 2.7 ms. Not traced |

@@ -17,6 +17,8 @@ The record then counted as settled for good, with its job in no list. Now the sh
 | Refuse every put-back for five minutes after a requeue | The ledger cannot tell the equal items of one commit apart, so the others would wait too. The tool of release 0.2, which names no time, gets this |
 | Refuse only the first try | A second operator with an old look would pass |
 
+**Wrong guess.** The first fix looked for the note in the slot of the put-back's id. Outside database 0 that is not its key's, and an independent test doubled the job there. `so_does_one_in_another_database` guards that.
+
 **Cost.** Each requeued or returned item takes the memory of a `WB.ONCE` id, 55 bytes, for as long. Below level 4 the race remains.
 
 **Tests.** `a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked` and `a_put_back_whose_entry_has_been_withdrawn_fails_and_can_be_tried_again`.

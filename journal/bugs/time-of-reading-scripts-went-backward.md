@@ -19,6 +19,18 @@ In the simulator's scene, a first version answered 823 pipelines of 30 where 1,1
 - The instant was first given as an expiry, which has a commit wait already. But reads of lives wait for an envelope while the age has a gap, as that of an idle shard does. The p99 was 1.4 s.
 - The script then waited as a write does, which includes its peers' next heartbeats. That took 34 to 49 ms. It now goes by its node's bound, and the gateway's witness covers a jump.
 
-**What is left.** Scripts that write, and go to several shards in one run, share that run's time. Each shard adds a microsecond for each of its own, so by the code one can see a few microseconds less than the one before it in another shard.
-
 **Tests.** `script_times.rs` in the simulator, and `time_goes_backward_if_a_script_that_has_told_it_passes_for_later`.
+
+## Scripts that write
+
+**Open.** We found it by looking for the same mistake elsewhere. Scripts that go to several shards in one run share its time, and from level 4 each shard [adds a microsecond for each of its own](scripts-of-one-commit-shared-their-time.md).
+On an idle cluster of real processes, 600 scripts went to two shards, two to one. Of them 197 saw an earlier time than their predecessor, by up to 103 µs. An independent test saw the same of `EVAL_RO`s among a pipeline's writes, which go through the log with those.
+`known_bug_scripts_that_write_in_several_shards_see_rising_times` shows it for two shards' states. Two scenes of the simulator did not, and we have not traced why.
+
+None of these has been tried:
+
+| Option | Its trouble |
+|---|---|
+| A script awaits the scripts ahead of it in other shards | It is complete, and takes [a commit for each change of shard](../every-save.md#figures) |
+| Add no microseconds | A limiter that names requests by `TIME` then admits everyone, which is worse |
+| The gateway numbers the scripts of a run, and a shard adds at least so many microseconds | It is the most promising. It needs a new field in the op, and fails where an earlier envelope's scripts have run past the run's time |

@@ -10,5 +10,7 @@
 Keeping the file for as long as the restore stands would have listed its jobs again after any later loss of the restore's note.
 
 **Limits.** If such a node is emptied and not undone, the jobs are only in the history.
+The node was cut off when its workers died, so only its disk ever knew that those jobs were unread. It could copy them to the other nodes' set-aside folders once it runs, but it may be emptied before that, so no fix is complete. We have not tried that one.
+`known_bug_saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_restore` shows the case.
 
 **Test.** `saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone` in `crates/waybill/tests/seats/unlisted.rs`.

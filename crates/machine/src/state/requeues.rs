@@ -47,12 +47,13 @@ impl State {
     }
 
     /// Whether the command puts an item back, and its sender has missed a requeue of that one or of an equal one.
-    pub(super) fn may_repeat_requeue(&self, once: &Once, args: &Args, slot: u16) -> bool {
+    pub(super) fn may_repeat_requeue(&self, once: &Once, database: Database, args: &Args) -> bool {
         let Some((looked, record)) =
             self.settler_looked.and_then(|it| Some((it, once.settled_record()?)))
         else {
             return false;
         };
+        let slot = args.get(1).map_or(0, |key| database.slot_of(key));
         let [_, removal] = settlement_names(record.id, record.index);
         let note = self.tables.once.get(&identity_of(removal, slot).id, self.tables.measured_age());
         let requeued = note.and_then(|it| Some(u64::from_le_bytes(*it.reply.first_chunk()?)));

@@ -103,3 +103,24 @@ fn saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone() {
         assert_eq!(await_listed(&cluster).len(), listed);
     }
 }
+
+/// Only the emptied disk knew that the job had not been read.
+#[test]
+#[should_panic(expected = "the saved job is not listed")]
+fn known_bug_saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_restore() {
+    let cluster = stop_with_saved_jobs();
+    cluster.kill("all").unwrap();
+    let names = ["us-east-0", "us-west-0", "ap-0", "eu-0"];
+    for name in names {
+        succeeds(&cluster, &format!("restore --from whole --replace --name {name}"));
+    }
+    cluster.start("all").unwrap();
+    await_listed(&cluster);
+    cluster.kill("all").unwrap();
+    for name in &names[..3] {
+        succeeds(&cluster, &format!("undo-restore --name {name}"));
+    }
+    cluster.wipe("eu-0").unwrap();
+    cluster.start("all").unwrap();
+    assert_eq!(await_listed(&cluster).len(), 2, "the saved job is not listed");
+}

@@ -292,6 +292,29 @@ fn a_put_back_fails_if_its_job_has_been_requeued_since_its_sender_looked() {
     assert_eq!(copies_after_a_late_put_back(), Reply::Integer(2));
 }
 
+/// Such a database keeps its ids in its first slot, whatever their keys.
+#[test]
+fn so_does_one_in_another_database() {
+    let state = State::new(SlotSet::all(), Keyspace::new(SlotSet::all()), Tables::default());
+    let (mut rig, database) = (Rig { state, ..Rig::new() }, Database::new(6).unwrap());
+    let run = |rig: &mut Rig, op: Op| {
+        let mut ops = Vec::new();
+        push_op(&mut ops, &op.encode_in(database, Protocol::Resp2));
+        let batch = Batch { ops: ops.into(), ..rig.batch(1, &[op]) };
+        rig.apply(1, vec![batch]).remove(0).1
+    };
+    run(&mut rig, command("rpush q job"));
+    run(&mut rig, command("lpop q"));
+    let time = rig.state.tables.stamp;
+    rig.doubt(1, 1);
+    assert_eq!(run(&mut rig, command("wb.requeue q 1")), Reply::Integer(1));
+    let hash = keyspace::history::removal_hash(database, b"q", b"job", time);
+    let id = Once::id_to_settle_as_of(wire::RecordName { id: hash + 1, time, index: 0 }, time);
+    let id = database.qualify(format!("\0{id}").as_bytes()).into_owned().into();
+    let put_back = Op::Once(Once { id, digest: "lpush".into() }, words("lpush q job"));
+    assert_eq!(run(&mut rig, put_back), Reply::error(wire::LEDGER_CHANGED));
+}
+
 /// A repeat of the pop withdraws the entry that the operator has seen. Returns the replies to two tries of the put-back.
 fn put_back_a_withdrawn_entry() -> [Reply; 2] {
     let rig = &mut Rig::new();

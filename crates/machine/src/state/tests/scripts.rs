@@ -213,6 +213,16 @@ fn each_logged_script_sees_a_later_time_than_the_last() {
     assert_eq!(caught_up as u64, rig.state.keyspace.calendar().date(rig.time).nanos() / 1000);
 }
 
+/// A pipeline's run has one time in all its shards, and each adds a microsecond for each of its own scripts.
+#[test]
+#[should_panic(expected = "the time goes backward")]
+fn known_bug_scripts_that_write_in_several_shards_see_rising_times() {
+    let now = eval("local it = redis.call('TIME') return it[1] * 1000000 + it[2]");
+    let replies = [2, 1].map(|count| Rig::new().send(1, &vec![now.clone(); count])).concat();
+    let micros = |reply: Reply| if let Reply::Integer(it) = reply { it } else { panic!() };
+    assert!(replies.into_iter().map(|it| micros(it.1)).is_sorted(), "the time goes backward");
+}
+
 /// Such a script is a read, which any replica answers by itself. To give it a time of its own would take a commit.
 #[test]
 #[should_panic(expected = "they share a time")]
