@@ -88,11 +88,12 @@ The rules were added one or two at a time, and most were not taken out again sin
 | Spare room alone, and 0.1 times the shard's writes at least | No call fails, but ap does not catch up in 14 s | It takes 9.5 s or more |
 | With 0.3 times at least, and a pace for the tail | 1 of 6 moments has a pop of over 1 s | 1 of 6, with 32 failed pops |
 | With guests' windows, and limits that double | 1 of 11 | None of 6. Pops take up to 506 ms |
+| **All the rules**, at moments that no test has | None of 8. Pops take up to 553 ms, and reads 353 | None of 4. Pops take up to 499 ms |
 
 **Wrong guesses.** A rate that fell while it was unused cost 0.3 s at each pause between two fetches, and `a_replica_that_returns_soon_stands_in_for_another` failed.
 Guests' windows first seemed to gain nothing, because a gateway that went to its own replica for an instant did not count as one. Without them the host's pushes wait 3.6 to 5 s, and with them under 2.
 
-**Cost.** The returning region pays. Where links are that full, its clients are refused or kept waiting until it has caught up, which takes about 10 s after a cut of 5. Where they have room, it catches up some 0.25 s later. None of this has run on real links.
+**Cost.** The returning region pays. Where links are that full, most of its pops, pushes and reads fail or wait until it has caught up. After a cut of 5 s that takes 5 to 7 s at 20 MB a second, and from 9 to over 11 s at 17. Where they have room, it catches up some 0.25 s later. None of this has run on real links.
 
 **Tests.** `a_heal_on_overfull_links_holds_up_no_other_region` and the two behind it have the twelve moments of the former `known_bug_` test, and now judge the reads too.
 Also `a_heal_sets_off_no_chain_of_failovers_where_links_are_full`, `a_copy_that_has_long_lapsed_is_rejected_without_being_logged` and `reads_that_the_nearest_replica_has_refused_take_a_detour_by_degrees`.

@@ -1,6 +1,6 @@
 # Held writes were refused at the heal
 
-**Fixed.** Found by an independent test of the limits. `scripts/collapses heal` shows it.
+**Fixed in part.** Found by an independent test of the limits. `scripts/collapses heal` shows it.
 
 **How it showed.** ap is cut off for 30 s, and holds 2.7 million small writes. After the heal some got `TRYAGAIN`, though their hold had 900 s to go. Nothing was lost, and nothing that was refused was applied.
 
@@ -29,10 +29,22 @@ A run that is rejected in one shard and applied in the other leaves a hole, and 
 - A quota begins only if those before it have really left, so a late turn lets in 25 ms' worth at most. The pace counts bytes too, and falls with the square of the shard's queue, from 40 ms to a 25th at 200 ms.
 - A replica's own long turns do not use up a reservation, which lasts for at least three of them.
 
-Afterwards no reservation lapsed, and no write was refused for the drain, at a load of 75 on 32 cores.
+These are all the runs of `scripts/collapses heal` afterwards, on six shared cores of a crowded machine. Its judge allows no failure, and 600 ms, so only one passed. No job or pop failed elsewhere.
+
+| The load on 32 cores | Writes refused | The slowest pop elsewhere, ms | The trace |
+|---|---|---|---|
+| 57, before the fix | 761,258 | 707 | 39 lapsed reservations |
+| 75 | 11,679 | 635 | None lapsed. One run was torn as the cut began |
+| 56 | None | 467 | None lapsed |
+| 95, with a simulator on the same cores | 159,405 | 605 | Not traced |
+| 88 | None | 637 | None lapsed |
+
+The traced runs ended 45 to 55 s after the heal, of which the other loads take 38.
 
 **Cost.** Held writes drain more slowly where commits queue: at 5,000 a second for each gateway, or 1.3 MB, at the least.
 
-**What is left.** A run that is on its way *as the cut begins* can be saved in one shard and not in the other. That refused 11,679 writes in the same run. The other regions have by then read the later writes without the earlier ones, so those can only be refused or misordered.
+**What is left.** A run that is on its way *as the cut begins* can be saved in one shard and not in the other. The other regions have by then read the later writes without the earlier ones, so those can only be refused or misordered.
+A lane that is sealed in the drain does the same. To prevent it, a run would have to be one request across shards, whose keys wait in doubt.
+`known_bug_a_held_pipeline_across_shards_is_cut_short_if_it_leaves_as_a_cut_begins` shows it.
 
 **Tests.** `a_run_is_no_larger_for_more_connections_or_a_wider_window`, `a_reservation_lapses_if_its_gateway_is_late_but_not_if_its_replica_is`, and those in `pacing.rs`.
