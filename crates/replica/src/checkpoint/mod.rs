@@ -1,5 +1,5 @@
 //! A [`Snapshot`] as a checkpoint on disk: one part for each slot, and one for the tables. From level 4 a slot may have
-//! two more, by which [`overlays`] spare writing its unchanged keys again.
+//! two more, by which overlays spare writing its unchanged keys again.
 //!
 //! The checkpoint's head is the cut, followed by the records from [`order::Core::restate`]. Those
 //! records and the log from the checkpoint's position on are all that [`order::Order::recover`]
