@@ -70,3 +70,32 @@ fn an_undo_is_refused_once_a_shard_of_that_time_has_been_removed() {
         waybill(&cluster, &format!("undo-restore --name {} --id {}", HOLDERS[0], ids[0]));
     assert!(code == 1 && printed.contains("had a shard 1, which its file now lacks"), "{printed}");
 }
+
+#[test]
+fn an_undo_is_refused_until_a_shard_that_was_added_since_has_been_removed() {
+    let (cluster, queue) = (start(1, 0, ""), key_in_shard("jobs", 1, 2));
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    call(&mut cluster.patient("eu-0"), &format!("RPUSH {queue} later"));
+    cluster.kill("all").unwrap();
+    let (ids, operator) = (restore_in_place(&cluster), Operator::named(&cluster, "own"));
+    let regions = REGIONS.map(|it| format!("--region {it}={it}-0")).join(" ");
+    operator.runs(&format!("add-shards {regions}"), 0, "");
+    operator.runs("apply", 0, "");
+    await_health(&cluster);
+    operator.runs("rebalance", 0, "");
+    cluster.kill("all").unwrap();
+    let undos =
+        [0, 1, 2, 3].map(|it| format!("undo-restore --name {} --id {}", HOLDERS[it], ids[it]));
+    let (code, printed) = waybill(&cluster, &undos[0]);
+    assert!(code == 1 && printed.contains("shard 1 has been added since"), "{printed}");
+
+    cluster.start("all").unwrap();
+    await_health(&cluster);
+    for words in ["rebalance --drain 1", "remove-shards 1", "apply"] {
+        operator.runs(words, 0, "");
+    }
+    cluster.kill("all").unwrap();
+    undos.iter().for_each(|it| _ = succeeds(&cluster, it));
+    cluster.start("all").unwrap();
+    assert_eq!(await_reply(&cluster, "eu-0", &["LLEN", &queue]), Reply::Integer(1));
+}
