@@ -10,3 +10,5 @@ In those runs no job was taken, booked or listed twice, and 34 reads of the list
 **Fix.** It asks again, for up to 20 s, while all the duplicates are jobs that it saw at two stages. One that is really there twice stays, and is counted. A second reader saw that a late take could turn it into two leases, so those now count too.
 
 **Test.** None but that load.
+
+**Again in `hot-queue`.** Overloaded runs ended with thousands "duplicated". A late pop can put a job in the ledger between the reads of the list and of the ledger, so that now counts as two stages too. Twelve runs of the comparison since have had none, but their servers had also changed.

@@ -24,7 +24,7 @@ const TURNS_PARSED: usize = 4;
 
 /// A connection is shed only if it had this many unanswered pops.
 const SHED_POPS_MIN: usize = 16;
-/// It stays so for this long, even if some pops get through. Otherwise it would at once make the others' late again.
+/// Its pops stand last in their line for this long.
 const SHED_LASTS: Duration = Duration::from_secs(10);
 
 /// A pop is refused if it waits for long, so a booking that stores more than this stays out of its way.
@@ -115,7 +115,7 @@ impl Pipeline {
     /// Whether its pops are being refused for load, so that its socket is best left for last.
     #[inline]
     pub fn is_shed(&self) -> bool {
-        self.shed_at.is_some()
+        self.shed_at.is_some_and(|at| self.last_logged <= at)
     }
 
     #[inline]

@@ -93,6 +93,16 @@ impl Scene {
         }
     }
 
+    /// Returns the position of a connection whose socket is to be read last.
+    fn await_shedding(&mut self) -> usize {
+        let found = (0..5 * STEPS_IN_SECOND).find_map(|_| {
+            self.step();
+            let is_shed = |it: &Connection| self.rig.gateway.priority(it.id) == Priority::Shed;
+            self.connections.iter().position(is_shed)
+        });
+        found.expect("no connection is shed")
+    }
+
     fn step(&mut self) {
         (self.rig.now, self.steps) = (self.rig.now + STEP, self.steps + 1);
         let now = self.rig.now;
@@ -278,7 +288,7 @@ fn refusals_fall_on_some_connections_and_spare_the_others() {
     let mut scene = polled_at_twice_the_peak();
     let (jobs, in_doubt) = jobs_and_doubts(&mut scene);
     assert!(in_doubt < jobs / 3, "{in_doubt} of {jobs}");
-    assert!(scene.connections.iter().any(|it| scene.rig.gateway.priority(it.id) == Priority::Shed));
+    scene.await_shedding();
 
     scene.service /= 100;
     scene.run(3);
@@ -288,8 +298,7 @@ fn refusals_fall_on_some_connections_and_spare_the_others() {
 #[test]
 fn a_connection_whose_pops_were_refused_keeps_its_place_for_other_writes() {
     let mut scene = polled_at_twice_the_peak();
-    let is_shed = |it: &Connection| scene.rig.gateway.priority(it.id) == Priority::Shed;
-    let position = scene.connections.iter().position(is_shed).unwrap();
+    let position = scene.await_shedding();
     let it = &mut scene.connections[position];
     (it.command, it.every) = (format!("RPUSH {FIRST} {}\r\n", "x".repeat(1000)), None);
     scene.run(8);
