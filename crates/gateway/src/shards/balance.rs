@@ -208,17 +208,19 @@ impl Balance {
 
     fn review_credits(&mut self, counts: &Counts) {
         let is_prompt = counts.prompt_commits * 2 > counts.commits;
+        // Otherwise the shard is full of large or other writes, and it is those that would get the room.
+        let is_light = counts.pop_bytes >= counts.bytes / 16;
         let is_beside_jobs = |writes: u32, range: RangeInclusive<f64>| {
             let is_near = f64::from(writes) <= f64::from(counts.jobs) * range.end();
-            // Beside large writes it is a link or a disk that is full, and the window's halves share those well.
-            let is_light = counts.pop_bytes >= counts.bytes / 16;
             (counts.shows_overload && is_near && is_light).then_some(*range.start())
         };
         self.pushes.step(is_prompt, PUSHES_FOR_JOB);
         self.pushes.for_job = self.pushes.for_job.or(is_beside_jobs(counts.pushes, PUSHES_FOR_JOB));
         let in_vain = counts.takes.saturating_sub(counts.lucky + counts.parked);
         let lacks_jobs = in_vain > counts.takes / 16;
-        self.pushes.for_job.take_if(|_| counts.lucky * 2 <= counts.takes || lacks_jobs);
+        self.pushes
+            .for_job
+            .take_if(|_| counts.lucky * 2 <= counts.takes || lacks_jobs || !is_light);
 
         self.polls.step(is_prompt, POLLS_FOR_JOB);
         if lacks_jobs && !is_prompt {
