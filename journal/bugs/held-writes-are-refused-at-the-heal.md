@@ -41,10 +41,13 @@ These are all the runs of `scripts/collapses heal` afterwards, on six shared cor
 
 The traced runs ended 45 to 55 s after the heal, of which the other loads take 38.
 
+`heal-after-ten-minutes` still misses. In one traced run the 2.7 million writes drained in about 45 s, no job or pop failed elsewhere, and the slowest pop took 666 ms. But two reservations lapsed, for a stall that we did not find, and 15,916 writes were refused.
+An earlier run shared its cores with a simulator and a second cluster. It refused 397,239 held writes, and 45,299 jobs and 64,820 pops failed elsewhere. We kept no timeline of it, so that is not traced.
+
 **Cost.** Held writes drain more slowly where commits queue: at 5,000 a second for each gateway, or 1.3 MB, at the least.
 
 **What is left.** A run that is on its way *as the cut begins* can be saved in one shard and not in the other. The other regions have by then read the later writes without the earlier ones, so those can only be refused or misordered.
-A lane that is sealed in the drain does the same. To prevent it, a run would have to be one request across shards, whose keys wait in doubt.
+A lane that is sealed in the drain does the same, as an independent test saw in two of five runs beside a flood of live writes. To prevent it, a run would have to be one request across shards, whose keys wait in doubt.
 `known_bug_a_held_pipeline_across_shards_is_cut_short_if_it_leaves_as_a_cut_begins` shows it.
 
 **Tests.** `a_run_is_no_larger_for_more_connections_or_a_wider_window`, `a_reservation_lapses_if_its_gateway_is_late_but_not_if_its_replica_is`, and those in `pacing.rs`.
