@@ -36,10 +36,10 @@ A pop that has grown too old in its socket is refused under overload. Connection
 | Its `UNKNOWN`s | 537, 2,538, 7,228 | 106, 349, 584 | 470, 207, 124 |
 | The job's p99 at 5,000 a second, ms | 343, 348, 370 | 347, 386, 362 | 344, 345, 358 |
 
-In the third column a shed connection's socket was read last for 10 s. We blame that for the bare queue's fall, and took it back: any write that is sent ends it, as a pop did in the second. **That last step was not measured on real processes.**
+In the third column a shed connection's socket was read last for 10 s. We blame that for the bare queue's fall, and took it back: any write that is sent ends it, as a pop did in the second. **That last step had only one run**, of a test build on a shared machine: `queue-twice-direct` did 43%, with 103,000 jobs in the ledger. So it is not shown to have helped.
 Against a modelled shard of 1,000 ops a second, workers beside a flood get 440 jobs a second and not 246, and polls 469 and not 88.
 
-**The cost.** On the direct route, pops that used to wait in their sockets are now refused, and more jobs beside them are listed. Producers wait for seconds, as do light ones in their line.
+**The cost.** On the direct route the bare queue does less than before: 32 to 68% of its peak, with a median of 43, against 50 to 62%. We have not traced that. There, pops that used to wait in their sockets are now refused, and more jobs beside them are listed. Producers wait for seconds, as do light ones in their line.
 
 ## What failed
 
