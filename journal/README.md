@@ -116,6 +116,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [vote-first.md](vote-first.md): a restart votes before it has loaded its keys
 - [log-format.md](log-format.md): what a sync costs, and telling a torn tail from damage
 - [checkpoints.md](checkpoints.md): writing only changed slots, within twice the data
+- [overlays.md](overlays.md): writing only changed keys, and where a restart's time goes
 - [planted-glue-bugs.md](planted-glue-bugs.md): an early acknowledgement and a stale checkpoint that the tests missed
 - [disk-bound.md](disk-bound.md): slowing writers to keep the disk in bounds, and a restart that took 20 GB
 - [rejoining.md](rejoining.md): a catch-up that never ended, and keeping pace before reopening
@@ -236,6 +237,7 @@ stands, the entry's first line says what replaced it. [known-bugs.md](known-bugs
 - [Past the target](past-the-target.md), and [the whole job past its peak](past-the-peak.md)
 - [What a job costs the queue's thread](cheaper-jobs.md)
 - [What a commit waits for on busy machines](slices.md)
+- [Pushes and pops keep in step](credit.md)
 - [Reads at sixty shards](reads-at-sixty-shards.md)
 - [A slow commit is not always a queue](slow-commits.md)
 - [Results of builds before release 0.3](results-before-0.3.md)

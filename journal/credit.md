@@ -41,6 +41,22 @@ Against a modelled shard of 1,000 ops a second, workers beside a flood get 440 j
 
 **The cost.** On the direct route the bare queue does less than before: 32 to 68% of its peak, with a median of 43, against 50 to 62%. We have not traced that. There, pops that used to wait in their sockets are now refused, and more jobs beside them are listed. Producers wait for seconds, as do light ones in their line.
 
+### The final code, in turn with the code before
+
+A quiet machine ran four cases side by side, on seven cores each, and then the job on all its cores. Each cell has three runs.
+
+| | `90fc345c` | `c317b8d0` |
+|---|---|---|
+| `job-twice`, % of the peak | 44, 30, 33 | 86, 89, 57, with no `UNKNOWN` |
+| `queue-twice` | 38; twice its judge objected | 43, 55, 42, with 99,000 to 128,000 `UNKNOWN`s |
+| `queue-twice-direct` | 37, 50; once its judge objected | 40, 70; once its judge objected |
+| `heal`: held writes refused, thousands | 646, 631, 553 | 0, 1.6, 0 |
+| Its slowest pop elsewhere, ms | 860, 641, 675 | 375, 422, 447 |
+| 5,000 jobs a second: the p99 of the median second; of the worst, ms | 358, 331, 351; 636, 334, 369 | 327, 327, 334; 338, 328, 335 |
+| Flat out: thousands of jobs a second; the worst second's p99 | 16.0, 15.0, 15.9; 1,135, 1,180, 1,019 | 16.7, 16.4, 15.9; 899, 1,077, 1,035 |
+
+So the whole job has gained. The bare queue shows no clear change either way, and these runs did not count its `UNKNOWN`s before.
+
 ## What failed
 
 - A smaller share of the window for pops that find nothing. The window was not full.

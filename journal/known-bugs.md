@@ -13,7 +13,8 @@ Independent tests of 0.2.1 had left 106 scripts, each for a bug or for what a fi
 | [A corrected wall clock moves a date](bugs/wall-clock-moves-a-given-date.md) | Open, with a test |
 | Large writes evict each other. Replies behind a held read and slow readers outgrow the node. Spent jobs stop their queue. `add-shards` takes a joined holder's name. A stuck log pipe keeps a node from exiting | Fixed since |
 | Searches of a backlog stop their shard | Fixed since, in the simulator. The script has not run again |
-| A full ledger outgrows the node. Workers on many queues fill their shard. Restored spares take no seats. Replacing every machine locks the tools out | Open, with no test yet |
+| A full ledger outgrows the node. Restored spares take no seats. Replacing every machine locks the tools out | Fixed since |
+| Workers on many queues fill their shard | Open, with no test yet |
 | A region and one more node of four replicas are out | Outside the promises |
 
 Another 15 scripts pair jobs in one commit, or several gateways, with the other features. All held, and the nine for jobs held with three gateways in each node too.
@@ -22,6 +23,33 @@ Four of those for gateways at first saw only one, since their flood ended each b
 A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole. No default seeds beyond those of the tests have run on it.
 
 Seed 7420004, with `--only --whole-jobs --weather calm`, gave a `FLUSHALL` an `UNKNOWN` on `9ebec88d`, and passes on `c9ae3623`. [A write had passed it](bugs/write-passed-a-flush.md).
+
+## Default seeds before release 0.3.0
+
+On `90fc345c` a sweep from 73000000 was stopped after about 140 seeds, which took 80 minutes of CPU. Four failed, with no loss or wrong value. None is traced to its end, and none has a test.
+
+| Seed | What happened |
+|---|---|
+| 73000029 | An `XADD` got `TRYAGAIN` with no fault, since later commands of its pipeline had taken effect |
+| 73000080 | A `TRYAGAIN` came 0.6 ms after its 1.5 s |
+| 73000133 | A transaction was 3 ms slower than a calm cluster allows |
+| 73000134 | An `MSET` across shards took 1.7 s |
+| 13, with `--only --leases --large-values --streamed-reads --packets --notifications` | An answer was 1 ms slower than a calm cluster allows, on a build with [credit](credit.md). It passes on `90fc345c` |
+
+Two scenes of `admission` pass only by their dice. On `1a4acf09`, `loaders_in_every_region_keep_their_pace_where_syncs_are_slow` failed 2 of 16 jitters, with 60 writes a second in its slowest region.
+`loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused` failed 1 of 6, with refusals and `UNKNOWN`s. Both also failed without jitter on `53bc7c9e`. Neither is traced, and `90fc345c` was not run under jitters.
+
+## Leads of independent tests
+
+Each was seen once or only read, and is not traced.
+
+- After all nodes were killed behind a drain, with a fifth voter, one round took 67 s in place of 10, and gave 120 `UNKNOWN`s. Another 114 rounds did not.
+- Held writes drained beside live ones, and the returning lane was sealed a second time, which refused 5 and 17% of them in two runs of five.
+- If every folder is lost and the backup is older than the present joined holders, each `restore` says "needs no data", and nothing serves.
+- A pipelined `WB.ONCE` with no rival was put off, with no fault. BullMQ at a concurrency of 100 ran 27 jobs twice on an overloaded machine.
+- In a region of two nodes, one that reaches nobody passes `/ready/reads` until a command has waited there.
+- Past the bound for replies, a prompt reader is closed for a write's reply of 2 MB.
+- `rebalance` blames `limits.max_memory` when the disks are the limit, and once cancelled itself just after `add-shards` and a restart. The reserve of open files may not grow when a node gains shards.
 
 ## Default seeds after release 0.2.0
 

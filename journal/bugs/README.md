@@ -455,4 +455,31 @@ Each file says what is fixed, and what is not.
 - [A log that nobody read kept its node from ending](stuck-log-kept-a-node-from-ending.md)
 - [A take answered nil beside a due job whose booking then failed](take-passed-over-a-due-job.md)
 - [The benchmark saw a moving job twice](the-benchmark-saw-a-moving-job-twice.md)
-- [Held writes are refused at the heal](held-writes-are-refused-at-the-heal.md)
+- [Held writes were refused at the heal](held-writes-are-refused-at-the-heal.md)
+- [A balancer closed new connections in a cut, even under a hold](balancer-closed-connections-in-a-cut.md)
+- [Our claim for Celery dropped the copies for other queues](celery-claim-dropped-copies.md)
+- [The job made each checkpoint rewrite its whole shard](checkpoints-rewrote-the-whole-shard.md)
+- [After an undo, a replica with an empty disk tore transactions](empty-disk-tore-transactions-after-an-undo.md)
+- [One flipped bit in `scripts` kept a node from starting](flipped-bit-in-a-stop-stopped-a-node.md)
+- [A full ledger took more memory than the manual allows](full-ledger-outgrew-its-node.md)
+- [A full shard made queue libraries drop jobs](full-shard-made-libraries-drop-jobs.md)
+- [A push that was held through a standstill was judged as of too early a time](held-push-was-dated-too-early.md)
+- [With a fifth voter and a region out, a hung disk kept its seat](hung-disk-kept-its-seat-beside-a-fifth-voter.md)
+- [A spare whose disk hung or was too small took a seat](hung-or-small-spare-took-a-seat.md)
+- [One wall clock of two steps the calendar](one-of-two-wall-clocks-steps-the-calendar.md)
+- [Pushes and pops crowded each other out](pushes-and-pops-crowded-each-other-out.md)
+- [A put-back repeated a requeue that had come since its look](put-back-repeated-a-requeue.md)
+- [Replacing every machine locked the tools out](replacing-every-machine-locked-the-tools-out.md)
+- [Unread replies of writes took a node to 3.5 GB](replies-of-writes-outgrew-their-node.md)
+- [`restore --replace` left a cluster that refused every write](restore-left-no-room-for-writes.md)
+- [Restored spares did not take their seats](restored-spares-took-no-seats.md)
+- [A retry ran again after a long outage that no author had seen whole](retry-ran-again-after-a-long-outage.md)
+- [RQ's scheduler queued its jobs twice](rq-scheduler-queued-jobs-twice.md)
+- [A shard was added to nodes that were stopping](shard-was-added-to-stopping-nodes.md)
+- [A short pause stranded reads in another region](short-pause-stranded-reads-abroad.md)
+- [Slices let a busy replica fall behind](slices-let-a-busy-replica-fall-behind.md)
+- [Small writes waited behind those of a few kilobytes](small-writes-waited-behind-medium-ones.md)
+- [A pipelined script that only read saw an earlier `TIME` than the one before it](time-of-reading-scripts-went-backward.md)
+- [Two more rehearsals reached the real archive](two-more-rehearsals-reached-the-archive.md)
+- [`undo-restore` missed the shards that had been added or removed](undo-missed-added-and-removed-shards.md)
+- [A write passed a flush, which then got `UNKNOWN` with no fault](write-passed-a-flush.md)

@@ -12,4 +12,7 @@ So each copy was void on arrival, and it took a commit of 0.8 s to learn that. A
 
 **What is left.** Commits and reads still take as long as the bounds are wide, which is some 10 s after such a start. With the fix the seed's last pops also come 2.4 s later, so its pass alone proves little. Under the same faults, its rejected copies after the heal fell from six to two.
 
-**Test.** `storms_break_no_promise`.
+**The same seed failed again** once other changes had moved it, with another cause. Commits took 0.67 s, nearly all of it the wait for the clock, and a slower one was still remembered.
+A gateway fears twice its last commit, since a commit takes one sync or two. That was over the time for an answer, so it sent no pop, and refused three after a second. It no longer doubles the part that is its own clock's error.
+
+**Tests.** `storms_break_no_promise`, and `a_wait_for_wide_bounds_is_not_feared_to_double`.
