@@ -8,6 +8,7 @@
 That check needed a witness's proof of the time, which no clock in such a region has after a few seconds. So it turned to 503 as soon as any client sent a read that may not be stale. Its test had an idle region.
 
 **Fix.** Both files check `/ready/reads`. That now fails for want of a witness only if the node's neighbours do not answer at all.
+Our first rule went by when a neighbour had last answered, and failed its test once. By reading, a neighbour whose clock still has its proof answers once and is not asked again, so it seemed silent. Now it must owe an answer.
 A second tier of servers in HAProxy would have kept `/ready` first, but it lists every node twice, and Kubernetes has nothing like it.
 
 **Tests.** `seeing::a_cut_off_region_stays_ready_for_reads_while_commands_wait_there`, and `deploying::the_shipped_balancers_keep_a_region_that_is_cut_off`.
