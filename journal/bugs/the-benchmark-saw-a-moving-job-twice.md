@@ -12,3 +12,8 @@ In those runs no job was taken, booked or listed twice, and 34 reads of the list
 **Test.** None but that load.
 
 **Again in `hot-queue`.** Overloaded runs ended with thousands "duplicated". A late pop can put a job in the ledger between the reads of the list and of the ledger, so that now counts as two stages too. Twelve runs of the comparison since have had none, but their servers had also changed.
+
+**And between the pages of a list.** One later run of `queue-twice-direct` failed its judge, and its counts were not kept. We ran 20 more at twice the peak, with a judge that printed each read. In 5, the first read had 90 to 3,285 duplicates, all of them jobs on two pages of the list, and at least as many lost.
+That is what undelivered jobs would cause by going back to the head between two `LRANGE`s. In every run a later read had no job lost, doubled or invented, and no job was ever delivered twice, or delivered and listed.
+The judge read again only because jobs seemed lost. If the unseen jobs' pushes had not been acknowledged, it would have stopped and failed. That probably happened in the one run, but we did not see it again.
+It now reads again for such duplicates too. One that is really there twice stays, unless a late pop takes a copy meanwhile.

@@ -159,12 +159,13 @@ impl Account {
 }
 
 impl Remains {
-    /// The jobs that were seen at two stages of their way, by reads at different moments.
+    /// The jobs that were seen at two stages of their way, by reads at different moments. So too those that were seen on
+    /// two pages of their list, as happens when undelivered jobs go back to its head between the pages.
     pub fn in_two_places(&self) -> u64 {
         let booked = self.booked.clone().unwrap_or_default().0;
         let (listed, leased) = (&self.listed.0, &self.in_progress.0);
         let unclaimed = self.unclaimed.clone().unwrap_or_default().0;
-        (&booked & leased | listed & (booked | leased | unclaimed)).len()
+        (&booked & leased | listed & (booked | leased | unclaimed) | &self.listed_again.0).len()
     }
 
     /// Adds what another generator of the run has read.
@@ -234,6 +235,13 @@ mod tests {
         first.add(&serde_json::from_str(&serde_json::to_string(&second).unwrap()).unwrap());
         assert_eq!(first.judge(&Remains::default()).duplicated, 1);
         assert_eq!(first.judge(&Remains { listed: set([1]), ..Remains::default() }).duplicated, 2);
+    }
+
+    #[test]
+    fn a_job_on_two_pages_is_a_duplicate_that_is_worth_reading_again() {
+        let account = Account { pushed: set([1, 2]), ..Account::default() };
+        let remains = Remains { listed: set([1, 2]), listed_again: set([2]), ..Remains::default() };
+        assert_eq!((account.judge(&remains).duplicated, remains.in_two_places()), (1, 1));
     }
 
     #[test]
