@@ -6,7 +6,7 @@
 
 **Cause.** `TIME` gave the envelope's stamp.
 
-**Fix.** From level 4 a shard keeps the least time that its next script may see, which is a microsecond after the last one's. Adding a call's place in its envelope would not do, since the next envelope can be fewer microseconds later than this one has scripts.
+**Fix.** From level 4 a shard keeps the least time that its next script may see, which is a microsecond after the last that one has read. Adding a call's place in its envelope would not do, since the next envelope can be fewer microseconds later than this one has scripts.
 
 **Cost.** One number in the checkpoint. `TIME` can be ahead of the stamp by a microsecond for each script of a burst. Scripts that change nothing are reads at any replica, and may still share a time. To order them would cost each a commit.
 

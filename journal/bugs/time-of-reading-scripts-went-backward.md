@@ -23,14 +23,53 @@ In the simulator's scene, a first version answered 823 pipelines of 30 where 1,1
 
 ## Scripts that write
 
-**Open.** We found it by looking for the same mistake elsewhere. Scripts that go to several shards in one run share its time, and from level 4 each shard [adds a microsecond for each of its own](scripts-of-one-commit-shared-their-time.md).
-On an idle cluster of real processes, 600 scripts went to two shards, two to one. Of them 197 saw an earlier time than their predecessor, by up to 103 µs. An independent test saw the same of `EVAL_RO`s among a pipeline's writes, which go through the log with those.
-`known_bug_scripts_that_write_in_several_shards_see_rising_times` shows it for two shards' states. Two scenes of the simulator did not, and we have not traced why.
+**Fixed for the clients of one node.** We found it by looking for the same mistake elsewhere. An independent test saw the same of `EVAL_RO`s among a pipeline's writes, which go through the log with those.
 
-None of these has been tried:
+**Cause.** Scripts that go to several shards in one run share its time, and from level 4 each shard [adds a microsecond for each of its own](scripts-of-one-commit-shared-their-time.md). A time bound left those microseconds out too.
 
-| Option | Its trouble |
+**Fix.** The microseconds are now planned before the next script is placed.
+
+- The gateway gives the scripts of a run rising times, over all its shards and connections. A shard tells none an earlier one.
+- A replica moves its clock past the microseconds that an envelope's scripts may take, so its time bounds and reservations cover them.
+- The envelope's commit wait lasts until the last of those. Otherwise a script could be answered before the time that it had seen, and its client's next could read an earlier one.
+- Only a script that calls `TIME` takes a microsecond.
+
+Six real nodes in three regions had two shards, and got pipelines of 600 scripts. No two scripts that wrote to one key saw one time.
+
+| Scripts that saw an earlier time than the one before | Before | After |
+|---|---|---|
+| One client, scripts that write | 6,472 of 19,866, by up to 198 µs | 0 of 18,662 |
+| One client, `EVAL_RO` among `SET`s | 6,635 of 20,468 | 0 of 19,264 |
+| Three clients of one node | 10,195 of 36,120 | 0 of 33,110 |
+| A client of each of the six nodes | 26,510 of 93,912, by up to 341 µs | 1,416 of 92,106, by up to 124 µs |
+
+**Cost.** A commit takes a microsecond longer for each script in its envelope or run, so about 8 ms for the longest run. A script in a run takes 15 more bytes of the log, and an envelope with scripts 13.
+The runs of one region share its clocks, so they can carry about a million scripts a second at the least. We did not measure that.
+
+**Why earlier scenes missed it.** Probably for the reason that our first one waited a commit at each change of shard: a script counts as a hand-out, and its text had the number in another's key.
+
+| Option | Why not |
 |---|---|
-| A script awaits the scripts ahead of it in other shards | It is complete, and takes [a commit for each change of shard](../every-save.md#figures) |
+| A script awaits the scripts ahead of it in other shards | It is complete, and takes a commit for each change of shard. A pipeline of 600 that did so at every seventh took 8.5 s, and not 0.2 |
 | Add no microseconds | A limiter that names requests by `TIME` then admits everyone, which is worse |
-| The gateway numbers the scripts of a run, and a shard adds at least so many microseconds | It is the most promising. It needs a new field in the op, and fails where an earlier envelope's scripts have run past the run's time |
+| Use the ranks that a run's messages have | They count from the gateway's start, leave out `EVAL_RO`, and count a transaction once |
+| Put the scripts' times below the run's | It needs no longer wait. But a read could see a later time than a write that is ordered after it |
+| Give each lane every fifth microsecond | A shard's own times would go backward between lanes, as a token bucket would notice |
+| Keep times distinct only in each slot | Only rivals for one slot would be left. But scripts of one shard could share a time again, and go backward. Not run |
+
+**Tests.** The rest of `script_times.rs`, and `the_scripts_of_a_run_see_the_times_that_their_gateway_gave_them`.
+
+### What is left
+
+Another node's scripts can be ordered just ahead in one shard, call `TIME`, and use up the microseconds that were planned. This script then sees a later time, perhaps beyond its successor's in another shard.
+
+No rule gives all of these:
+
+1. The scripts that write in one shard see distinct and rising times.
+2. A pipeline's scripts see rising times.
+3. A pipeline changes shard without waiting for a commit, and no script is refused for that.
+
+Send one script to shard A and the next to B. By 3, B runs its script knowing nothing of A's other lanes, and tells it some time T. Those lanes may have any number of scripts that are ordered just ahead of ours, and that must see times from their own sending on.
+With enough of them, 1 puts ours beyond T, against 2. A gap between the two only raises the number that it takes, and makes each change of shard wait as long. Release 0.2.1 gave up 1, and `WB.WRITES STRICT` gives up 3.
+
+`known_bug_the_time_goes_back_if_two_nodes_send_scripts_at_one_moment` shows it.

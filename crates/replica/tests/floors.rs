@@ -45,7 +45,13 @@ fn a_write_is_ordered_above_its_floor_even_if_the_clock_falls_back_before_it_is_
     let increment = Op::Command(["incr", "a"].into_iter().map(Into::into).collect());
     push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
     let batch = Batch { seq: 1, base: 1, born: floor, deadline: Time::MAX, ..Batch::default() };
-    let submit = Submit { batch: Batch { ops: ops.into(), ..batch }, floor, at: None, scripts: 0 };
+    let submit = Submit {
+        batch: Batch { ops: ops.into(), ..batch },
+        floor,
+        at: None,
+        scripts: 0,
+        script_calls: 0,
+    };
     for request in [Request::Attach(Attach::default()), Request::Submit(submit.into())] {
         replica.handle_request(ahead, 1, request).unwrap();
     }
@@ -72,7 +78,8 @@ fn a_burst_of_scripts_is_spread_over_envelopes_so_that_none_is_void() {
     for seq in 1..=BATCHES {
         let (born, deadline, ops) = (now.cluster_time, Time::MAX, ops.clone().into());
         let batch = Batch { seq, base: 1, born, deadline, ops, ..Batch::default() };
-        let submit = Submit { batch, floor: Time::ZERO, at: None, scripts: SCRIPTS };
+        let submit =
+            Submit { batch, floor: Time::ZERO, at: None, scripts: SCRIPTS, script_calls: SCRIPTS };
         replica.handle_request(now, 1, Request::Submit(submit.into())).unwrap();
     }
 
@@ -96,7 +103,7 @@ fn answers_behind_a_stop(config: Config) -> [bool; 3] {
     push_op(&mut ops, &increment.encode(resp::Protocol::Resp2));
     let (born, deadline, ops) = (now.cluster_time, Time::MAX, ops.into());
     let batch = Batch { seq: 1, base: 1, born, deadline, ops, ..Batch::default() };
-    let submit = Submit { batch, floor: Time::ZERO, at: None, scripts: 0 };
+    let submit = Submit { batch, floor: Time::ZERO, at: None, scripts: 0, script_calls: 0 };
     for request in [Request::Attach(Attach::default()), Request::Submit(submit.into())] {
         replica.handle_request(now, 1, request).unwrap();
     }

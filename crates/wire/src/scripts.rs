@@ -42,6 +42,31 @@ impl Grant {
     }
 }
 
+/// The writes of a run share one time in all its shards. So its gateway gives their scripts rising times, in the order sent.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct ScriptTime {
+    /// The index of the op in its batch.
+    #[prost(uint32, tag = "1")]
+    pub index: u32,
+    /// The least that its first script may see.
+    #[prost(message, required, tag = "2")]
+    pub time: Time,
+    /// How many it calls.
+    #[prost(uint32, tag = "3")]
+    pub calls: u32,
+}
+
+impl ScriptTime {
+    pub fn end(&self) -> Time {
+        time_after_scripts(self.time, self.calls)
+    }
+}
+
+/// The time that is left for the next script, once so many have each taken a microsecond from `first` on.
+pub fn time_after_scripts(first: Time, calls: u32) -> Time {
+    first + std::time::Duration::from_micros(calls.into())
+}
+
 /// What a replica tells its gateways about its shard's scripts.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct ScriptsStatus {

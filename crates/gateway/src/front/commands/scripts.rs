@@ -37,6 +37,7 @@ pub struct Needs {
     /// Fingerprints that cover all that they may write.
     areas: Vec<u32>,
     texts: BTreeMap<Sha, Text>,
+    calls: u32,
     may_write: bool,
     growth: Growth,
     /// The request's own shard will take the texts from it, since no `WATCH` or id can prevent that.
@@ -152,6 +153,7 @@ impl Needs {
                 let area =
                     if grant.is_confined { slot.map(fingerprint_of_slot) } else { Some(ANY_KEY) };
                 self.areas.extend(area.filter(|_| !eval.is_read_only));
+                self.calls += 1;
                 self.may_write |= !eval.is_read_only;
                 if !eval.is_read_only {
                     let growth = if grant.is_full { Growth::Denied } else { Growth::Granted };
@@ -173,6 +175,7 @@ impl Needs {
     }
 
     pub fn add_to(self, mut plan: Plan, call: &Call) -> Handled {
+        plan.script_calls = self.calls;
         if let Some(change) = &mut plan.change {
             if self.areas.contains(&ANY_KEY) && !call.profile.database.is_undivided() {
                 change.slot = None;

@@ -134,14 +134,12 @@ impl ScriptCache {
         time.max(self.next_time)
     }
 
-    /// The same for a logged call, after which no script sees that microsecond again. Scripts name things by `TIME`,
-    /// since on Redis no two run in one microsecond. Nor do they here, so this stays within an envelope's work of its stamp.
-    pub fn take_time(&mut self, stamp: Time, level: Level) -> Time {
-        let time = self.time_for_call(stamp);
+    /// A logged call has read `TIME`, so no script sees that microsecond again. Scripts name things by it, since on Redis
+    /// no two run in one microsecond.
+    pub fn note_told(&mut self, time: Time, level: Level) {
         if level.reaches(Level::FOURTH) {
-            self.next_time = time + std::time::Duration::from_micros(1);
+            self.next_time = wire::time_after_scripts(time, 1);
         }
-        time
     }
 
     pub fn status(&self) -> ScriptsStatus {

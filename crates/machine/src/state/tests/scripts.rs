@@ -213,14 +213,28 @@ fn each_logged_script_sees_a_later_time_than_the_last() {
     assert_eq!(caught_up as u64, rig.state.keyspace.calendar().date(rig.time).nanos() / 1000);
 }
 
-/// A pipeline's run has one time in all its shards, and each adds a microsecond for each of its own scripts.
-#[test]
-#[should_panic(expected = "the time goes backward")]
-fn known_bug_scripts_that_write_in_several_shards_see_rising_times() {
+/// Applies a batch of a run, whose scripts a gateway has given these microseconds beyond its time. Returns those that they see.
+fn times_in_run(rig: &mut Rig, numbers: &[u64]) -> Vec<u64> {
     let now = eval("local it = redis.call('TIME') return it[1] * 1000000 + it[2]");
-    let replies = [2, 1].map(|count| Rig::new().send(1, &vec![now.clone(); count])).concat();
-    let micros = |reply: Reply| if let Reply::Integer(it) = reply { it } else { panic!() };
-    assert!(replies.into_iter().map(|it| micros(it.1)).is_sorted(), "the time goes backward");
+    let run = rig.time + Duration::from_micros(1);
+    let time = |(index, &number)| wire::ScriptTime {
+        index,
+        time: run + Duration::from_micros(number),
+        calls: 1,
+    };
+    let script_times = (0..).zip(numbers).map(time).collect();
+    let batch = Batch { script_times, ..rig.batch(1, &vec![now; numbers.len()]) };
+    let micros = |(_, reply)| if let Reply::Integer(it) = reply { it as u64 } else { panic!() };
+    rig.apply(1, vec![batch]).into_iter().map(|it| micros(it) - run.nanos() / 1000).collect()
+}
+
+#[test]
+fn the_scripts_of_a_run_see_the_times_that_their_gateway_gave_them() {
+    let rig = &mut Rig::new();
+    // One that does not read the time takes none.
+    rig.send(1, &vec![eval("return 1"); 100]);
+    assert_eq!(times_in_run(rig, &[0, 1, 5]), [0, 1, 5]);
+    assert_eq!(times_in_run(rig, &[0, 9]), [5, 9], "the shard's times still rise");
 }
 
 /// Such a script is a read, which any replica answers by itself. To give it a time of its own would take a commit.
