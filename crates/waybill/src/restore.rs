@@ -152,7 +152,7 @@ impl Args {
             pass_over_spare(&restore);
             if seat_of(known, name)?.is_some() {
                 println!(
-                    "If its successor is gone for good, add that to `security.banned`, and restore again on an empty folder, with no plan."
+                    "If its successor is gone for good, add that to `security.banned`, and restore again on an empty folder, with a new plan or none."
                 );
             }
             return Ok(());
@@ -192,7 +192,8 @@ fn pass_over_spare(restore: &backup::Restore) {
         Ok(false) => println!("{spare}. It needs no data, so nothing was changed."),
         Ok(true) => println!(
             "{spare}. It needs no data. Should its peers know of a seat that it has taken since, it \
-             restores that from {} as it starts.",
+             restores that from {} as it starts. If they have lost their folders too, add the machines \
+             that are gone to `security.banned`. `waybill plan-restore` then gives their seats to spares.",
             restore.from
         ),
         Err(why) => println!(

@@ -220,8 +220,12 @@ impl<'a> RestoredNews<'a> {
             bail!("{name} cannot take up the plan's cluster file: {why}. {advice}");
         }
         for seat in present.node_ids().filter(|&it| !planned.nodes[it].is_removed()) {
+            // A plan that replaces a banned machine may issue a generation for the second time.
+            let is_outranked = (news.holders.get(seat).zip(plan.holders.get(seat))).is_some_and(
+                |(known, planned)| known > planned && known.node.name != planned.node.name,
+            );
             ensure!(
-                present.nodes[seat].generation <= planned.nodes[seat].generation,
+                present.nodes[seat].generation <= planned.nodes[seat].generation && !is_outranked,
                 "the plan does not know that {} has taken the seat of {}. {advice}",
                 present.holder_name(seat),
                 present.nodes[seat].name

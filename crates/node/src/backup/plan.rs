@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use archive::Machines;
-use cluster::{Config, Edition, Holders, News, StoreId};
+use cluster::{Config, Edition, Holder, Holders, News, StoreId};
 use order::Time;
 use prost::Message;
 use toml_edit::{DocumentMut, value};
@@ -91,6 +91,7 @@ impl Plan {
                 config.seat(&holder.into());
             }
         }
+        replace_banned_holders(&mut config, &own, &choice);
         let file = Edition {
             revision: config.revision,
             // It yields to any applied file of its revision until the restored cluster serves.
@@ -163,6 +164,33 @@ impl Plan {
             file.sync_all()
         };
         write().with_context(|| format!("cannot create {}", path.display()))
+    }
+}
+
+/// Gives the seat of each banned machine to a free one of its region. A seat may have changed hands since the backup, and
+/// once every folder is lost nothing knows of that. Only a plan may choose, since all hosts must choose alike.
+fn replace_banned_holders(config: &mut Config, own: &OwnFile, choice: &Choice) {
+    let is_banned = |name: &str| {
+        [&own.config, &choice.config].iter().any(|it| it.check_not_banned(name).is_err())
+    };
+    let mut joined = own.addresses.beyond(&choice.config);
+    joined.retain(|it| choice.config.listed(&it.name).is_none());
+    let machines = [joined, choice.config.contacts()].concat();
+    for seat in Vec::from_iter(config.node_ids()) {
+        let node = &config.nodes[seat];
+        if node.gateway_only || !is_banned(config.holder_name(seat)) {
+            continue;
+        }
+        let free = machines.iter().filter(|it| {
+            it.region == node.region
+                && config.seat_of(&it.name, None).is_none()
+                && !is_banned(&it.name)
+                && !choice.plan.strangers.has(&it.peer)
+        });
+        if let Some(machine) = free.min_by_key(|it| it.name != node.name) {
+            let holder = Holder::new(seat, node.generation + 1, machine.clone()).settled();
+            config.seat(&(&holder).into());
+        }
     }
 }
 

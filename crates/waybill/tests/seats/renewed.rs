@@ -20,6 +20,7 @@ impl Fleet {
     fn renewed() -> Fleet {
         let cluster = TestCluster::start_with(1, |it| it.settings = NEVER.into());
         call(&mut cluster.patient("eu-0"), "RPUSH jobs kept");
+        succeeds(&cluster, "backup --name eu-0 --to early");
         let mut fleet = Fleet { machines: BTreeMap::new(), cluster };
         for region in REGIONS {
             fleet.add(region, &format!("{region}-new"));
@@ -116,6 +117,36 @@ fn such_a_fleet_is_restored_after_losing_every_data_folder() {
     }
     fleet.assert_has_the_job("ap-new");
     await_health(&fleet.cluster);
+}
+
+#[test]
+fn it_is_also_restored_from_a_backup_that_is_older_than_its_machines() {
+    let mut fleet = Fleet::renewed();
+    let [backup, plan] = ["early", "plan"].map(|it| fleet.cluster.dir().join(it));
+    let (backup, plan) = (backup.display(), plan.display());
+    fleet.machines.values_mut().for_each(|it| it.1 = None);
+    let names = Vec::from_iter(fleet.machines.keys().cloned());
+    for name in &names {
+        let own = fleet.own_file(name);
+        fs::remove_dir_all(own.path.with_file_name("data")).unwrap();
+        own.runs(&format!("restore --name {name} --from {backup}"), 0, "`security.banned`");
+    }
+    let operator = Operator::named(&fleet.cluster, "own");
+    operator.set("security.banned = ['us-east-0', 'us-west-0', 'eu-0', 'ap-0']");
+    let words = format!("plan-restore --from {backup} --archive none --to {plan}");
+    operator.runs(&words, 0, "eu-new has the seat of eu-0");
+    for name in &names {
+        let words = format!("restore --name {name} --from {backup} --plan {plan}");
+        fleet.own_file(name).runs(&words, 0, "Restored shard 0");
+    }
+    for (name, (_, process)) in &mut fleet.machines {
+        *process = Some(Joined::start_in(&fleet.cluster, name, None));
+    }
+    names.iter().for_each(|name| fleet.assert_has_the_job(name));
+    await_health(&fleet.cluster);
+    fleet.add("eu", "eu-next");
+    fleet.drain("eu-new");
+    fleet.assert_has_the_job("eu-next");
 }
 
 #[test]

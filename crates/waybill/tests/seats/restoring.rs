@@ -165,6 +165,34 @@ fn a_seat_does_not_go_back_to_a_banned_node() {
 }
 
 #[test]
+fn a_plan_gives_a_banned_machines_seat_to_no_rival_of_its_known_successor() {
+    let cluster = start(1, 2, NEVER);
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    cluster.kill("eu-spare-0").unwrap();
+    await_state(&cluster, "eu-spare-0", "down");
+    succeeds(&cluster, "drain eu-0");
+    await_state(&cluster, "eu-spare-1", "holding");
+    let is_settled = || {
+        let known = node::news::last_in_force(&cluster.config_path(), "eu-spare-1").ok()?.holders();
+        known.iter().any(|it| it.is_settled).then_some(())
+    };
+    eventually("the successor to settle", is_settled);
+    cluster.kill("all").unwrap();
+    let operator = Operator::named(&cluster, "own");
+    operator.set("security.banned = ['eu-0']");
+    let plan = |to: &str| {
+        let [from, to] = ["whole", to].map(|it| cluster.dir().join(it).display().to_string());
+        format!("plan-restore --from {from} --archive none --to {to}")
+    };
+    operator.runs(&plan("blind"), 0, "eu-spare-0 has the seat of eu-0");
+    let restore = "restore --name eu-spare-1 --from whole --replace --plan";
+    let (code, said) = waybill(&cluster, &format!("{restore} blind"));
+    assert!(code == 1 && said.contains("eu-spare-1 has taken the seat of eu-0"), "{said}");
+    operator.runs(&(plan("told") + " --name eu-spare-1"), 0, "eu-spare-1 has the seat of eu-0");
+    succeeds(&cluster, &format!("{restore} told"));
+}
+
+#[test]
 fn a_restore_that_is_refused_leaves_the_node_its_cluster_file() {
     let cluster = start(1, 0, "");
     cluster.kill("eu-0").unwrap();
