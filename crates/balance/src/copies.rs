@@ -38,6 +38,7 @@ mod tests {
             slots: if id == 0 { SlotSet::all() } else { SlotSet::default() },
             is_draining: drains && id == 0,
             max_bytes: 1 << 30,
+            limit: Default::default(),
             largest_move: None,
             used_bytes: 0,
             slot_bytes: Default::default(),

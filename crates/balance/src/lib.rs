@@ -32,6 +32,8 @@ pub struct Shard {
     /// It is to end up with no slots.
     pub is_draining: bool,
     pub max_bytes: u64,
+    /// What sets `max_bytes`.
+    pub limit: Limit,
     /// The most bytes that one move may bring it, unless they are of one unit.
     pub largest_move: Option<u64>,
     /// All that counts towards that limit, which is more than its slots hold.
@@ -65,26 +67,58 @@ pub enum Refusal {
     #[error("every shard would be drained, so the slots have nowhere to go")]
     NoShardStays,
     #[error(
-        "the data would not fit in memory: the shards to drain hold {}, and those that stay have \
-         room for {} below {FULLEST_PERCENT}% of limits.max_memory. Keep more shards, raise that \
-         limit, or remove data",
-        ByteSize(*needed), ByteSize(*room)
+        "the data would not fit {}: the shards to drain hold {}, and those that stay have room for \
+         {} below {FULLEST_PERCENT}% of {}. Keep more shards, raise that limit, or remove data",
+        limit.place(), ByteSize(*needed), ByteSize(*room), limit.name()
     )]
-    TooMuchData { needed: u64, room: u64 },
+    TooMuchData { needed: u64, room: u64, limit: Limit },
     #[error(
-        "the data would not fit in memory: {unit} of shard {from} holds {} and cannot be divided, \
-         and no shard that stays would have room for more than {} below {FULLEST_PERCENT}% of \
-         limits.max_memory. Keep more shards, raise that limit, or remove data",
-        ByteSize(*needed), ByteSize(*room)
+        "the data would not fit {}: {unit} of shard {from} holds {} and cannot be divided, and no \
+         shard that stays would have room for more than {} below {FULLEST_PERCENT}% of {}. Keep \
+         more shards, raise that limit, or remove data",
+        limit.place(), ByteSize(*needed), ByteSize(*room), limit.name()
     )]
-    UnitTooLarge { unit: String, from: ShardId, needed: u64, room: u64 },
+    UnitTooLarge { unit: String, from: ShardId, needed: u64, room: u64, limit: Limit },
     #[error("no shard owns slot {0}")]
     NoSuchSlot(u16),
     #[error(
         "{unit} cannot have a shard to itself, since no other shards have room for the rest below \
-         {FULLEST_PERCENT}% of limits.max_memory. Add a shard first, with `waybill add-shards`"
+         {FULLEST_PERCENT}% of {}. Add a shard first, with `waybill add-shards`",
+        limit.name()
     )]
-    NoShardToSpare { unit: String },
+    NoShardToSpare { unit: String, limit: Limit },
+}
+
+/// What bounds the data of a shard, or of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Limit {
+    #[default]
+    Memory,
+    Disks,
+    Either,
+}
+
+impl Limit {
+    fn of_staying(shards: &[Shard]) -> Limit {
+        let limits = shards.iter().filter(|it| !it.is_draining).map(|it| it.limit);
+        limits.reduce(|a, b| if a == b { a } else { Limit::Either }).unwrap_or_default()
+    }
+
+    fn place(self) -> &'static str {
+        match self {
+            Limit::Memory => "in memory",
+            Limit::Disks => "on the disks",
+            Limit::Either => "in memory and on the disks",
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Limit::Memory => "limits.max_memory",
+            Limit::Disks => "what their disks can hold",
+            Limit::Either => "limits.max_memory or, where that is less, what their disks can hold",
+        }
+    }
 }
 
 impl Shard {
@@ -103,7 +137,7 @@ pub fn plan(shards: &[Shard], isolated: Option<u16>) -> Result<Plan, Refusal> {
     let needed = draining.iter().flat_map(|shard| shard.slot_bytes.values()).sum();
     let room = staying.iter().map(|shard| shard.room()).fold(0, u64::saturating_add);
     if needed > room {
-        return Err(Refusal::TooMuchData { needed, room });
+        return Err(Refusal::TooMuchData { needed, room, limit: Limit::of_staying(shards) });
     }
     planner::plan(shards, unit::divide(shards, staying.len()), isolated)
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use cluster::SlotSet;
 
 use crate::unit::{BUSY, Unit};
-use crate::{Move, Plan, Refusal, Shard};
+use crate::{Limit, Move, Plan, Refusal, Shard};
 
 // All three are shares of the cost that a shard should have.
 /// Shards that are all this close to it are left as they are, since the load is only sampled.
@@ -88,7 +88,8 @@ impl Planner<'_> {
         let mut units = self.bins.iter().flat_map(|bin| &bin.kept);
         let unit =
             units.find(|unit| unit.slots.contains(&slot)).ok_or(Refusal::NoSuchSlot(slot))?;
-        let refusal = Refusal::NoShardToSpare { unit: unit.name() };
+        let limit = Limit::of_staying(self.shards);
+        let refusal = Refusal::NoShardToSpare { unit: unit.name(), limit };
         if self.isolate(unit.clone()) { Ok(()) } else { Err(refusal) }
     }
 
@@ -234,6 +235,7 @@ impl Planner<'_> {
             unit: unit.name(),
             from: self.shards[unit.owner].id,
             needed: unit.bytes,
+            limit: Limit::of_staying(self.shards),
             room: self.open().map(|bin| self.bins[bin].room).max().unwrap_or(0),
         })
     }

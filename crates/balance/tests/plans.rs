@@ -1,7 +1,7 @@
 use cluster::{Database, SLOTS, ShardId, SlotSet, founding_slots};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use waybill_balance::{Plan, Refusal, Shard, plan};
+use waybill_balance::{Limit, Plan, Refusal, Shard, plan};
 
 const GIB: u64 = 1 << 30;
 
@@ -133,6 +133,18 @@ fn two_hot_slots_are_parted_but_a_light_load_moves_nothing() {
         [100, 101].into_iter().for_each(|slot| put(&mut shards, slot, 0, load));
         assert_eq!(rebalance(&mut shards).unwrap().moves.is_empty(), !is_parted);
         assert_eq!(shards[0].slots.contains(100) != shards[0].slots.contains(101), is_parted);
+    }
+}
+
+#[test]
+fn a_refusal_names_the_disks_if_they_are_the_limit() {
+    let mut shards = cluster(3, 0);
+    shards[2].is_draining = true;
+    shards.iter_mut().for_each(|shard| shard.max_bytes = GIB / 2);
+    for (on_disks, words) in [(0, [true, false]), (1, [true, true]), (2, [false, true])] {
+        shards[..on_disks].iter_mut().for_each(|shard| shard.limit = Limit::Disks);
+        let why = plan(&shards, None).unwrap_err().to_string();
+        assert_eq!(["max_memory", "disks"].map(|it| why.contains(it)), words, "{why}");
     }
 }
 

@@ -72,7 +72,7 @@ pub fn run(
                 }
                 state => {
                     let why = match state {
-                        State::Full => "was given up, because that shard ran out of memory",
+                        State::Full => "was given up, because that shard ran out of memory or disk",
                         _ => "was cancelled",
                     };
                     failure.get_or_insert(anyhow!("the move of {} {why}", describe(&it)));

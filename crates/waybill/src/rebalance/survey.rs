@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use balance::Limit;
 use cluster::{Config, NodeId, ShardId, SlotSet};
 use monitor::load::{Load, Rate};
 use monitor::report::Replica;
@@ -67,16 +68,15 @@ pub fn shards(
         // Every replica applies a write, and only one answers a read.
         let work = |rate: Rate| rate.writes + rate.reads / hosts.len() as f64;
         let hot = load.slots.iter().filter(|hot| slots.contains(hot.slot));
-        let limit = replicas
-            .map(|it| it.data.max_bytes.min(it.disk.most_data_bytes.unwrap_or(u64::MAX)))
-            .min()
-            .unwrap_or_default();
+        let in_memory = replicas.clone().map(|it| it.data.max_bytes).min().unwrap_or_default();
+        let limit = replicas.filter_map(|it| it.disk.most_data_bytes).fold(in_memory, u64::min);
         // Cache keys that are on their way cannot be evicted, so they must fit beside the rest.
         let for_cache = limit.saturating_sub(kept_by_each).max(limit / 10);
         Ok(balance::Shard {
             id,
             is_draining: draining.contains(&id),
             max_bytes: (limit as f64 * stretch) as u64,
+            limit: if limit < in_memory { Limit::Disks } else { Limit::Memory },
             largest_move: (used > kept).then_some(for_cache / 2),
             used_bytes: freshest.data.used_bytes,
             slot_bytes: freshest.slot_bytes.clone().unwrap_or_default(),
