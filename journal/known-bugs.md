@@ -45,11 +45,9 @@ Each was seen once or only read, and is not traced.
 
 - After all nodes were killed behind a drain, with a fifth voter, one round took 67 s in place of 10, and gave 120 `UNKNOWN`s. Another 114 rounds did not.
 - Held writes drained beside live ones, and the returning lane was sealed a second time, which refused 5 and 17% of them in two runs of five.
-- If every folder is lost and the backup is older than the present joined holders, each `restore` says "needs no data", and nothing serves.
 - A pipelined `WB.ONCE` with no rival was put off, with no fault. BullMQ at a concurrency of 100 ran 27 jobs twice on an overloaded machine.
-- In a region of two nodes, one that reaches nobody passes `/ready/reads` until a command has waited there.
 - Past the bound for replies, a prompt reader is closed for a write's reply of 2 MB.
-- `rebalance` blames `limits.max_memory` when the disks are the limit, and once cancelled itself just after `add-shards` and a restart. The reserve of open files may not grow when a node gains shards.
+- `rebalance` once cancelled itself just after `add-shards` and a restart.
 
 ## Default seeds after release 0.2.0
 

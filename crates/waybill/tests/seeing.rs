@@ -45,6 +45,20 @@ fn a_cut_off_region_stays_ready_for_reads_while_commands_wait_there() {
 }
 
 #[test]
+fn an_idle_node_that_reaches_nobody_is_unready_for_reads_though_it_hosts_half_the_shards() {
+    let cluster = TestCluster::start(2);
+    await_code(&cluster, "ap-0", "/ready", 200);
+    cluster.pause("ap-1").unwrap();
+    await_code(&cluster, "ap-0", "/ready/reads", 200);
+    cluster.cut("ap", None).unwrap();
+    eventually("it to be alone", || {
+        get(&cluster, "ap-0", "/ready/reads").1.starts_with("can read 0 of 2").then_some(())
+    });
+    cluster.resume("ap-1").unwrap();
+    await_code(&cluster, "ap-0", "/ready/reads", 200);
+}
+
+#[test]
 fn a_cut_and_its_heal_show_everywhere() {
     let cluster = TestCluster::start(2);
     await_status(&cluster, 0, &["HEALTHY", "2 of 2 shards writable, 8 of 8 nodes up"]);
