@@ -41,6 +41,29 @@ fn a_gateway_serves_through_a_restart_and_while_shards_come_and_go() {
     }
 }
 
+/// It cannot know that it has missed no file which adds passwords, until enough machines have told it.
+#[test]
+#[should_panic(expected = "its neighbour has the key")]
+fn known_bug_a_gateway_that_restarts_in_a_cut_off_region_refuses_stale_reads() {
+    let cluster = TestCluster::start_with(1, |options| options.gateways = Some(1));
+    let mut client = cluster.patient("eu-gateway-0");
+    assert_eq!(call(&mut client, "SET key value"), Reply::OK);
+    let reads = || {
+        let mut client = eventually("the gateway", || cluster.connect("eu-gateway-0").ok());
+        client.call_ok(&["READONLY"]).and_then(|_| client.call_ok(&["GET", "key"])).ok()
+    };
+    eventually("the key", || reads().filter(|it| *it == Reply::bulk("value")));
+    cluster.cut("eu", None).unwrap();
+    assert_eq!(eventually("a stale read", reads), Reply::bulk("value"));
+    cluster.kill("eu-gateway-0").unwrap();
+    cluster.start("eu-gateway-0").unwrap();
+    let reads_soon = (0..5).any(|_| {
+        std::thread::sleep(Duration::from_millis(500));
+        reads().is_some()
+    });
+    assert!(reads_soon, "its neighbour has the key");
+}
+
 #[test]
 fn init_gives_gateways_tables_and_certificates() {
     let folder = tempfile::tempdir().unwrap();
