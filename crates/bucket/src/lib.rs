@@ -17,7 +17,9 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    ClientConfigKey, ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use tokio::runtime::{Builder, Runtime};
 
 use keys::Keys;
@@ -26,6 +28,12 @@ use keys::Keys;
 pub const THROTTLING_PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
+/// A request fails if the store is silent for this long. So a slow link only delays a download.
+const SILENCE: Duration = Duration::from_secs(30);
+/// A store is also silent while an upload is on its way. So one of over this many bytes may take [`LARGE_UPLOAD`] times as
+/// long. The kernel still ends it if its bytes stop moving.
+const SMALL_BYTES: usize = 256 << 10;
+const LARGE_UPLOAD: u32 = 30;
 /// How many folders [`Bucket::list_all`] lists at once.
 const LISTINGS_AT_ONCE: usize = 16;
 
@@ -59,7 +67,7 @@ impl Access {
     pub fn check(&self) -> Result<()> {
         match &self.url {
             StoreUrl::Folder(_) => Ok(()),
-            StoreUrl::S3 { .. } => self.s3().map(drop),
+            StoreUrl::S3 { .. } => self.s3(SILENCE).map(drop),
         }
     }
 
@@ -75,7 +83,25 @@ impl Access {
     }
 
     pub fn open(&self) -> Result<Bucket> {
-        let store: Box<dyn ObjectStore> = match &self.url {
+        self.open_with(SILENCE)
+    }
+
+    fn open_with(&self, silence: Duration) -> Result<Bucket> {
+        let (store, for_large) = (self.store(silence)?, self.store(silence * LARGE_UPLOAD)?);
+        let runtime = Builder::new_current_thread().thread_name("bucket").enable_all().build()?;
+        let root = if let StoreUrl::Folder(path) = &self.url { Some(path.clone()) } else { None };
+        Ok(Bucket {
+            store,
+            for_large,
+            runtime,
+            root,
+            landmark: None,
+            patience: THROTTLING_PATIENCE,
+        })
+    }
+
+    fn store(&self, silence: Duration) -> Result<Box<dyn ObjectStore>> {
+        Ok(match &self.url {
             StoreUrl::Folder(path) => {
                 path.read_dir().with_context(|| format!("cannot open {}", path.display()))?;
                 let folder = LocalFileSystem::new_with_prefix(path)?;
@@ -90,16 +116,13 @@ impl Access {
                 let _ = rustls::crypto::ring::default_provider().install_default();
                 // A store that is out of reach is reported at once. `Bucket::run` waits for one that throttles.
                 let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-                let store = self.s3()?.with_bucket_name(bucket).with_retry(retry).build();
+                let store = self.s3(silence)?.with_bucket_name(bucket).with_retry(retry).build();
                 Box::new(PrefixStore::new(store.map_err(explain)?, Path::parse(prefix)?))
             }
-        };
-        let runtime = Builder::new_current_thread().thread_name("bucket").enable_all().build()?;
-        let root = if let StoreUrl::Folder(path) = &self.url { Some(path.clone()) } else { None };
-        Ok(Bucket { store, runtime, root, landmark: None, patience: THROTTLING_PATIENCE })
+        })
     }
 
-    fn s3(&self) -> Result<AmazonS3Builder> {
+    fn s3(&self, silence: Duration) -> Result<AmazonS3Builder> {
         let mut builder = match &self.credentials {
             Some(StoreCredentials::File(path)) => Keys::read(path)?.builder()?,
             None => Keys::of_environment().builder()?,
@@ -125,7 +148,12 @@ impl Access {
             let region = host.and_then(|it| it.strip_suffix(".amazonaws.com")?.rsplit('.').next());
             builder = region.into_iter().fold(builder, AmazonS3Builder::with_region);
         }
-        Ok(builder)
+        // These keep the other options that the environment gives, such as a proxy.
+        let [whole, each_read] =
+            [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
+        Ok(builder
+            .with_config(whole, "1day")
+            .with_config(each_read, format!("{}ms", silence.as_millis())))
     }
 }
 
@@ -147,6 +175,8 @@ pub struct Listing {
 /// Several threads may use one at once.
 pub struct Bucket {
     store: Box<dyn ObjectStore>,
+    /// The same store, with the time that a large upload may take.
+    for_large: Box<dyn ObjectStore>,
     runtime: Runtime,
     /// Present if the store is a folder.
     root: Option<std::path::PathBuf>,
@@ -166,7 +196,8 @@ impl Bucket {
     pub fn put(&self, name: &str, contents: Bytes) -> Result<()> {
         self.landmark.as_ref().map_or(Ok(()), check_mounted)?;
         let path = Path::parse(name)?;
-        self.run(async || self.store.put(&path, contents.clone().into()).await).map(drop)
+        let store = if contents.len() > SMALL_BYTES { &self.for_large } else { &self.store };
+        self.run(async || store.put(&path, contents.clone().into()).await).map(drop)
     }
 
     pub fn get(&self, name: &str) -> Result<Bytes> {
@@ -307,7 +338,7 @@ fn explain(error: Error) -> anyhow::Error {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
 
     use super::*;
@@ -328,6 +359,10 @@ mod tests {
                 stream.write_all(reply.as_bytes()).unwrap();
             }
         });
+        bucket_at(&endpoint, SILENCE)
+    }
+
+    fn bucket_at(endpoint: &str, silence: Duration) -> Bucket {
         let keys = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&keys, "AWS_ACCESS_KEY_ID=made\nAWS_SECRET_ACCESS_KEY=up\n").unwrap();
         let access = Access {
@@ -335,7 +370,48 @@ mod tests {
             endpoint: Some(endpoint.parse().unwrap()),
             credentials: Some(StoreCredentials::File(keys.path().into())),
         };
-        access.open().unwrap()
+        access.open_with(silence).unwrap()
+    }
+
+    /// A store whose objects have `steps` bytes. It sends one a step, and takes as long to accept an upload. It answers once.
+    fn slow_store(steps: u32, step: Duration, silence: Duration) -> Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            let mut reader = BufReader::new(stream.try_clone().unwrap());
+            let lines = reader.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+            let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
+            let length = length.map_or(0, |it| it.parse().unwrap());
+            reader.read_exact(&mut vec![0; length]).unwrap();
+            let (before, bytes) = if length > 0 { (steps, 0) } else { (0, steps) };
+            std::thread::sleep(step * before);
+            _ = write!(stream, "HTTP/1.1 200 X\r\nETag: 1\r\nContent-Length: {bytes}\r\n\r\n");
+            for _ in 0..bytes {
+                std::thread::sleep(step);
+                _ = stream.write_all(b"x");
+            }
+        });
+        bucket_at(&endpoint, silence)
+    }
+
+    #[test]
+    fn a_transfer_may_outlast_the_silence_that_is_allowed() {
+        let slow = || slow_store(40, Duration::from_millis(100), Duration::from_secs(3));
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(slow().get("part").unwrap().len(), 40));
+            scope.spawn(|| slow().put("part", vec![0; SMALL_BYTES + 1].into()).unwrap());
+        });
+    }
+
+    #[test]
+    fn a_store_that_stays_silent_fails_the_request() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let bucket = bucket_at(&endpoint, Duration::from_millis(10));
+        assert!(bucket.get("part").is_err());
+        assert!(bucket.put("part", vec![0; SMALL_BYTES + 1].into()).is_err());
     }
 
     #[test]
