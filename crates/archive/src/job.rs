@@ -7,7 +7,7 @@ use replica::tape::{Still, last_multiple};
 
 use crate::backlog::{Backlog, Batch};
 use crate::legacy::Bequest;
-use crate::name::{Name, Object};
+use crate::name::{self, Name, Object};
 use crate::progress::{Progress, Stretch};
 use crate::seal::Folder;
 use crate::snapshot::{self, Base, Manifest, all_slots};
@@ -25,7 +25,11 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    Log(Batch),
+    /// If `checks`, it also looks whether the store still has a snapshot for this log to build on.
+    Log {
+        batch: Batch,
+        checks: bool,
+    },
     Bequest(Bequest),
     Snapshot(Box<Still>),
     /// The objects of a snapshot in the spool, the manifest last.
@@ -54,12 +58,13 @@ pub struct Written {
     /// Why old objects could not be deleted after it.
     pub unpruned: Option<Error>,
     pub(crate) progress: Progress,
+    pub(crate) lacks_snapshot: bool,
 }
 
 impl Job {
     pub fn kind(&self) -> Kind {
         match self.work {
-            Work::Log(_) | Work::Bequest(_) => Kind::Log,
+            Work::Log { .. } | Work::Bequest(_) => Kind::Log,
             Work::Snapshot(_) | Work::SpooledSnapshot(_) => Kind::Snapshot,
             Work::Spool => Kind::Spool,
         }
@@ -83,8 +88,8 @@ impl Job {
             result
         };
         let result = match self.work {
-            Work::Log(batch) => {
-                upload(Box::new(|it| write_log(it, settings, &self.backlog, batch)))
+            Work::Log { batch, checks } => {
+                upload(Box::new(|it| write_log(it, settings, &self.backlog, batch, checks)))
             }
             Work::Bequest(bequest) => {
                 upload(Box::new(|it| write_bequest(it, settings, &self.backlog, bequest)))
@@ -106,6 +111,7 @@ fn write_log(
     settings: &Settings,
     backlog: &Backlog,
     batch: Batch,
+    checks: bool,
 ) -> Result<Written> {
     let (span, object) = match batch {
         Batch::Segments(segments) => log::seal(settings.shard, &segments),
@@ -113,7 +119,15 @@ fn write_log(
     };
     let bytes = folder.put(span.log(settings.shard), object)?;
     let log = vec![Stretch { after: span.from, through: span.to }];
-    Ok(Written { bytes, progress: Progress { log, ..Progress::default() }, ..Written::default() })
+    let timeline = name::timeline_within(folder.path, settings.shard, span.context.timeline);
+    // A listing that fails shows nothing, and the log has arrived all the same.
+    let listed = checks.then(|| folder.store.folders(&timeline).ok()).flatten();
+    Ok(Written {
+        bytes,
+        progress: Progress { log, ..Progress::default() },
+        lacks_snapshot: listed.is_some_and(|it| !it.iter().any(|it| name::is_of_full_snapshot(it))),
+        ..Written::default()
+    })
 }
 
 fn write_bequest(
@@ -169,6 +183,7 @@ fn write_snapshot(
         is_full: base.is_none(),
         unpruned: prune::run(folder.store, settings, time).err(),
         progress: Progress { snapshot: time, ..Progress::default() },
+        lacks_snapshot: false,
     })
 }
 

@@ -365,6 +365,20 @@ fn an_outage_longer_than_the_kept_time_does_not_empty_the_archive() {
 }
 
 #[test]
+fn a_store_that_is_emptied_between_two_uploads_gets_a_snapshot() {
+    let mut script = start(|plan| plan.backup.every = millis(3_600_000));
+    script.wait(5000);
+    assert!(!script.archive().catalog().spans().is_empty());
+    script.archive().store.objects().clear();
+    script.wait(35_000);
+    assert!(!script.archive().catalog().spans().is_empty());
+    script.wait(70_000);
+    let snapshots =
+        script.archive().store.objects().keys().filter(|it| it.contains("manifest")).count();
+    assert_eq!(snapshots, 1);
+}
+
+#[test]
 fn the_judge_notices_a_point_that_is_lost() {
     let mut script = start(|_| {});
     work(&mut script, 8);

@@ -1,0 +1,13 @@
+# An emptied store looked healthy, and had nothing to restore
+
+**Fixed.** Found by an independent test of the tools.
+
+**How it showed.** An S3 store restarted empty between two uploads. The log went on, `waybill backups` showed no date, and `status` said `HEALTHY`, until the next snapshot an hour later.
+
+**Cause.** Only a failed upload made a writer suspect its store. A folder has a landmark that each write checks, and a bucket has none.
+
+**Fix.** After an upload of the log, at most every 30 s, the writer lists the folders of its timeline. If none is of a full snapshot, one is due at once.
+
+**Cost.** One listing of a page for each shard every 30 s. It does not notice the loss of single objects, which the next snapshot mends.
+
+**Test.** `a_store_that_is_emptied_between_two_uploads_gets_a_snapshot`, in the simulator.
