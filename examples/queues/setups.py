@@ -1,4 +1,4 @@
-"""Takes RQ, Dramatiq, Celery and Huey through the faults that their set-ups are for. Each job must run exactly once."""
+"""Takes the eight libraries through the faults that their set-ups are for. Each job must run exactly once."""
 
 import json
 import os
@@ -101,8 +101,8 @@ class Trial:
         for name in self.fleet.addresses:
             os.killpg(self.fleet.processes["work", name].pid, number)
 
-    def fill_shard(self) -> None:
-        """The workers wake to a backlog while another key has taken all the room."""
+    def fill_shard(self, must_drain: bool = True) -> None:
+        """The workers wake to a backlog while another key has taken all the room. Most must run it even so."""
         fleet = self.fleet
         self.start_workers()
         self.signal_workers(signal.SIGSTOP)
@@ -112,9 +112,11 @@ class Trial:
         while not ask(fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
             fleet.check_alive()
         self.signal_workers(signal.SIGCONT)
-        time.sleep(FULL_SECONDS)
-        ask(fleet, "DEL", "filler")
+        if not must_drain:
+            time.sleep(FULL_SECONDS)
+            ask(fleet, "DEL", "filler")
         self.judge()
+        ask(fleet, "DEL", "filler")
         for name in fleet.addresses:
             fleet.kill("work", name)
 
@@ -143,8 +145,15 @@ class Trial:
 
 
 def rq(trial: Trial) -> None:
-    """Busy workers get SIGTERM. Then a node is killed while their scheduler moves due jobs."""
+    """Busy workers get SIGTERM. Then a node is killed while their scheduler moves due jobs. Then the shard is full."""
     fleet = trial.fleet
+
+    def stop_workers() -> None:
+        """Killed workers would keep their scheduler's lock."""
+        trial.signal_workers(signal.SIGTERM)
+        for name in fleet.addresses:
+            fleet.processes["work", name].wait(60)
+
     for _ in range(SHUTDOWN_ROUNDS):
         trial.start_workers()
         workers = [fleet.processes["work", name] for name in fleet.addresses]
@@ -155,10 +164,7 @@ def rq(trial: Trial) -> None:
             raise Failure("a worker has failed")
     trial.start_workers()
     trial.judge()
-    # Killed workers would keep their scheduler's lock.
-    trial.signal_workers(signal.SIGTERM)
-    for name in fleet.addresses:
-        fleet.processes["work", name].wait(60)
+    stop_workers()
     node = trial.nodes[0]
     trial.start_workers(node["client"])
     for _ in range(SCHEDULER_ROUNDS):
@@ -166,6 +172,8 @@ def rq(trial: Trial) -> None:
             fleet.submit("delayed")
         trial.fault("start", node["name"])
     trial.judge("rq:queue:default", lambda job: ask(fleet, "HGET", f"rq:job:{job}", "status").strip() == b"queued")
+    stop_workers()
+    trial.fill_shard()
 
 
 def dramatiq(trial: Trial) -> None:
@@ -194,12 +202,20 @@ def celery(trial: Trial) -> None:
         trial.judge(requeued="celery")
 
 
-def huey(trial: Trial) -> None:
-    trial.fill_shard()
+def asynq(trial: Trial) -> None:
+    """Its delayed and retried tasks wait for room."""
+    trial.fill_shard(must_drain=False)
+
+
+def arq(trial: Trial) -> None:
+    """Its workers exit, and its jobs wait for room."""
+    trial.fleet.is_supervised = True
+    trial.fill_shard(must_drain=False)
 
 
 def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
-    trials = {it.__name__: it for it in [rq, dramatiq, celery, huey]}
+    trials: dict[str, Callable[[Trial], None]] = {it.__name__: it for it in [rq, dramatiq, celery, asynq, arq]}
+    trials |= dict.fromkeys(["huey", "sidekiq", "bullmq"], Trial.fill_shard)
     if others := [it.name for it in fleets if it.name not in trials]:
         raise Failure(f"these have no such trial: {others}")
     for fleet in fleets:

@@ -1,18 +1,32 @@
 # A full shard made queue libraries drop jobs
 
-**Fixed for Celery, Huey and Dramatiq. Open for Sidekiq and RQ.** Found by an independent test of the clients.
+**Fixed**, in the libraries' set-ups. Found by an independent test of the clients.
 
 **How it showed.** Another queue filled the shard for 8 s. Huey popped and dropped all 11 of its delayed tasks, and a Celery worker exited with the task that it had popped. Dramatiq left 4 of 12 messages until its worker ended. The ledger was empty.
 
 **Cause.** A full shard lets pops pass, as Redis does. These libraries then write the job elsewhere, get `OOM`, and give up. Our set-ups repeated only writes that a fault had failed.
 
-**Fix.** The set-ups wait for room, with the job in hand. Huey has gained one for that.
+**The first fix.** The set-ups waited for room, with the job in hand. Huey has gained one for that.
 We first had Celery run its task without the record, so that it would go on draining. Such a task is then missing when the worker puts back what it has fetched, which is a new loss.
 An independent test of the fix found two faults. Celery still dropped a retry and a chain's next link. And Huey, which at first waited for every write, stood still on its own backlog, since it waited to store results. Its results are now dropped, as before.
 
 **Test.** `scripts/queues setups` wakes each library's workers to a backlog in a full shard. That fails for the former set-ups of Huey and Celery. It also showed that Huey drops a retry if it cannot store the task's error.
 Dramatiq's former set-up passes it, since it fetches nothing then. Only the finder's script, whose workers are amid their jobs, shows its fault and its fix.
 
-**Cost.** These workers do not drain a shard that their own backlog has filled, once each holds a job that it cannot record. Dramatiq's producers wait where they got `OOM`.
+Those workers did not drain a shard that their own backlog had filled, once each held a job that it could not record. Sidekiq and RQ had no such set-up.
+In 15 s of a full shard, Sidekiq dropped all 8 delayed and retried jobs, and RQ's workers exited.
 
-**What is left.** Sidekiq's write of a retry, and RQ's of a job's state, can still get `OOM`. The tester saw one orphaned job of RQ. No set-up has been tried for those two. The node cannot tell which pop such a write belongs to, since it comes on another connection.
+## The second fix
+
+A script with `allow-oom` may use the room between `max_memory` and the hard limit, which is there so that workers can drain a shard. So a worker's write that gets `OOM` goes again as such a script, and waits only if that is refused too.
+Sidekiq has gained a file for it. Dramatiq's workers and RQ's scripts always have the flag, since a retry under `WB.ONCE` must be the same command. So do RQ's watched transactions, since a watch ends with the first try.
+
+| Other option | Why not |
+|---|---|
+| A node lets a write pass that follows a pop | The write comes on another connection, which looks like a producer's |
+| A full shard takes as many bytes as have been popped | Producers would take that room first |
+| List every pop of a full shard in the ledger | Each finished job would be listed, and the ledger would stop the drain |
+
+**Test.** `scripts/queues setups` now demands that the backlog runs while the shard stays full. BullMQ does that with no set-up. Asynq's delayed tasks and arq's workers wait for room, and lose nothing.
+
+**Cost.** A refused write takes a second try. Jobs that a running job queues use the same room. Dramatiq's producers wait where they got `OOM`. The file for Sidekiq changes its Redis client, and that for the others changes two methods of redis-py.

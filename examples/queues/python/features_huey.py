@@ -6,6 +6,7 @@ from huey import PriorityRedisHuey
 from huey.exceptions import TaskException, TaskLockedException
 
 from features import URL, feature, try_all, until
+from safe_huey import SafeHuey
 
 huey = PriorityRedisHuey("features", url=URL)
 redis = huey.storage.conn
@@ -79,6 +80,16 @@ def a_schedule_of_5000_that_falls_due_at_once():
     storage = PriorityRedisHuey("unserved", url=URL).storage
     redis.zadd(storage.schedule_key, {f"{n:200}": 1 for n in range(5000)})
     assert len(storage.read_schedule(datetime.now())) == 5000
+
+
+@feature
+def a_schedule_that_is_taken_in_steps():
+    safe = SafeHuey("unserved", url=URL)
+    safe.create_consumer()
+    tasks = [f"{n:200}".encode() for n in range(1000)]
+    redis.zadd(safe.storage.schedule_key, {task: n for n, task in enumerate(tasks)} | {"later": 2**40})
+    steps = [safe.storage.read_schedule(datetime.now()) for _ in range(4)]
+    assert steps == [tasks[:400], tasks[400:800], tasks[800:], []]
 
 
 if __name__ == "__main__":

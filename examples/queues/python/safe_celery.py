@@ -9,7 +9,7 @@ from uuid import uuid4
 import celery  # type: ignore[import-not-found]
 import kombu.transport.redis as stock  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import await_room, persist
+from patient import insist, persist
 
 # A second copy of a task comes back within `visibility_timeout`, or when an operator requeues it.
 CLAIM_SECONDS = 24 * 3600
@@ -19,19 +19,19 @@ class QoS(stock.QoS):  # type: ignore[misc]
     """Repeats the writes to the record of unacknowledged tasks. Celery's own drops a task that it fails to record."""
 
     def append(self, *args: Any, **options: Any) -> None:
-        await_room(persist, partial(super().append, *args, **options))
+        insist(persist, partial(super().append, *args, **options))
 
     def ack(self, *args: Any, **options: Any) -> None:
         persist(partial(super().ack, *args, **options))
 
     def restore_by_tag(self, *args: Any, **options: Any) -> None:
-        persist(partial(super().restore_by_tag, *args, **options))
+        insist(persist, partial(super().restore_by_tag, *args, **options))
 
 
 def send(write: Callable[[], None]) -> None:
-    """A running task waits for room, since it sends its own retry and the next link of its chain. Others get `OOM`."""
+    """A running task insists, since it sends its own retry and the next link of its chain. Others get `OOM`."""
     if celery.current_task:
-        await_room(write)
+        insist(write)
     else:
         write()
 

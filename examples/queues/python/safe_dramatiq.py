@@ -1,14 +1,26 @@
 """A client under which Dramatiq neither loses nor repeats a message when its node restarts, dies or is full."""
 
+from threading import current_thread
 from typing import Any
 from uuid import uuid4
 
 import redis  # type: ignore[import-not-found]
-from patient import await_room, persist
+from dramatiq.worker import ConsumerThread, WorkerThread  # type: ignore[import-not-found]
+from patient import ALLOW_OOM, await_room, persist
 
 
 class OnceRedis(redis.Redis):  # type: ignore[misc]
     """Runs each script exactly once. Dramatiq's broker uses no other command, and so never sees a fault."""
+
+    def register_script(self, source: bytes) -> Any:
+        """A full shard stops only producers, since only workers can drain it."""
+        plain, insistent = super().register_script(source), super().register_script(ALLOW_OOM.encode() + source)
+
+        def call(keys: Any = (), args: Any = ()) -> Any:
+            is_worker = isinstance(current_thread(), (ConsumerThread, WorkerThread))
+            return (plain if "enqueue" in args[:1] and not is_worker else insistent)(keys, args)
+
+        return call
 
     def evalsha(self, *words: Any) -> Any:
         name = uuid4().hex

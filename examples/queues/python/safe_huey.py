@@ -1,4 +1,4 @@
-"""A Huey whose consumers drop no task while their shard is full."""
+"""A Huey whose consumers drop no task while their shard is full, and can move any number of due tasks."""
 
 from functools import partial
 from logging import getLogger
@@ -6,11 +6,19 @@ from typing import Any
 
 import huey  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import await_room
+from patient import insist
+
+# For each second between two rounds of the scheduler. A stopping node waits until about so many have been queued.
+DUE_TASKS_MAX = 400
+TAKE_DUE_TASKS = """
+local due = redis.call('ZRANGEBYSCORE', KEYS[1], '-inf', ARGV[1], 'LIMIT', 0, {most})
+if #due > 0 then redis.call('ZREMRANGEBYRANK', KEYS[1], 0, #due - 1) end
+return due
+"""
 
 
 def put_or_drop_result(put: Any, key: str, value: bytes, is_result: bool = False) -> None:
-    """A task's error is stored before its retry. To wait for room here would keep a backlog from draining."""
+    """A task's error is stored before its retry. Results stay until they are read, so they get no overdraft."""
     try:
         put(key, value, is_result)
     except redis.OutOfMemoryError as error:
@@ -22,7 +30,10 @@ def put_or_drop_result(put: Any, key: str, value: bytes, is_result: bool = False
 class SafeHuey(huey.RedisHuey):  # type: ignore[misc]
     def create_consumer(self, **options: Any) -> Any:
         """Huey's own drops a task that it has taken, and then cannot schedule or queue again."""
-        self.storage.enqueue = partial(await_room, self.storage.enqueue)
-        self.storage.add_to_schedule = partial(await_room, self.storage.add_to_schedule)
+        self.storage.enqueue = partial(insist, self.storage.enqueue)
+        self.storage.add_to_schedule = partial(insist, self.storage.add_to_schedule)
         self.storage.put_data = partial(put_or_drop_result, self.storage.put_data)
+        # Huey's own script takes all due tasks, and so can be too costly at every try.
+        most = DUE_TASKS_MAX * int(options.get("scheduler_interval", 1))
+        self.storage._pop = self.storage.conn.register_script(TAKE_DUE_TASKS.format(most=most))
         return super().create_consumer(**options)

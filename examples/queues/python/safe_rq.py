@@ -1,11 +1,13 @@
-"""An RQ worker that loses no job at a warm shutdown, and queues none twice when it reconnects."""
+"""An RQ worker that loses no job at a warm shutdown or on a full shard, and queues none twice when it reconnects."""
 
+import time
 from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
 import redis  # type: ignore[import-not-found]
 import rq  # type: ignore[import-not-found]
+from patient import ALLOW_OOM, insist, is_full, overdraft
 
 # An idle worker notices within this time that it is to stop.
 LISTEN_SECONDS = 5
@@ -50,15 +52,52 @@ class OncePipeline(redis.client.Pipeline):  # type: ignore[misc]
             return super().execute(raise_on_error)[:-1]
         except redis.WatchError:
             # redis-py also says so if the connection broke. This write aborts a try that is still on its way.
-            client = redis.Redis(connection_pool=self.connection_pool)
+            client = OnceRedis(connection_pool=self.connection_pool)
             if client.set(receipt, "void", nx=True, get=True, ex=RECEIPT_SECONDS) != b"applied":
                 raise
             return []
 
 
+class InsistentPipeline(OncePipeline):
+    """RQ's worker drops its job if a write gets `OOM`. A transaction that does has changed nothing."""
+
+    def execute(self, raise_on_error: bool = True) -> Any:
+        if self.watching:
+            return self.execute_watched(raise_on_error)
+        if not self.transaction:
+            return super().execute(raise_on_error)
+        return insist(self.execute_anew, self.command_stack, self.scripts, raise_on_error)
+
+    def execute_anew(self, commands: list[Any], scripts: set[Any], raise_on_error: bool) -> Any:
+        self.command_stack, self.scripts = list(commands), scripts
+        return super().execute(raise_on_error)
+
+    def execute_watched(self, raise_on_error: bool) -> Any:
+        """The watch ends with the first try, so RQ itself must make the next."""
+        try:
+            with overdraft():
+                return super().execute(raise_on_error)
+        except redis.ResponseError as error:
+            if not is_full(error):
+                raise
+            time.sleep(1)
+            raise redis.WatchError(str(error)) from error
+
+    def immediate_execute_command(self, *words: Any, **options: Any) -> Any:
+        return insist(super().immediate_execute_command, *words, **options)
+
+
 class OnceRedis(redis.Redis):  # type: ignore[misc]
+    def execute_command(self, *words: Any, **options: Any) -> Any:
+        return insist(super().execute_command, *words, **options)
+
+    def register_script(self, source: Any) -> Any:
+        encode = self.get_encoder().encode
+        source = encode(source)
+        return super().register_script(source if source.startswith(b"#!") else encode(ALLOW_OOM) + source)
+
     def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Any:
-        return OncePipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
+        return InsistentPipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
 
 
 class SafeWorker(rq.Worker):  # type: ignore[misc]

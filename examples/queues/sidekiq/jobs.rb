@@ -2,6 +2,7 @@
 # running this file. ../README.md describes the job.
 
 require "sidekiq"
+require_relative "safe_sidekiq"
 
 FOLDER = ENV.fetch("JOB_FOLDER")
 PRODUCER_THREADS = 25
