@@ -33,4 +33,6 @@ looks like a new one, and a job that a worker drops has been delivered. So the f
 
 ## What no set-up can mend
 
-A worker of RQ or Celery that is killed between its pop and its next write has the job's only copy. Both libraries pop without a record, on Redis too. The history has such a job.
+A worker of Celery that is killed between its pop and its next write has the job's only copy, on Redis too. The history has such a job. If the reply was still unread, the reset lists it, and the write follows the read at once.
+A move would close that gap, but Celery waits on four lists for each queue inside its event loop, and no blocking move takes several. Its node sees just what it sees of a worker that has recorded its task through another node.
+We had said the same of RQ, which [a set-up has since mended](bugs/killed-rq-worker-took-its-job-along.md).

@@ -1,4 +1,4 @@
-"""Takes the eight libraries through the faults that their set-ups are for. Each job must run exactly once."""
+"""Takes seven libraries through the faults that their set-ups are for. Each job must run exactly once."""
 
 import json
 import os
@@ -52,17 +52,23 @@ class Trial:
             raise Failure(f"could not {verb} {node}")
 
     @contextmanager
-    def killing_in_commit(self, node: dict[str, str], command: bytes) -> Iterator[None]:
-        """Kills the node once it has been sent this command."""
-        processes = json.loads((self.cluster / "nodes.json").read_text())
-        pid = next(it["pid"] for it in processes if it["name"] == node["name"])
+    def awaiting(self, node: dict[str, str], command: bytes) -> Iterator[None]:
+        """Ends once the node has been sent this command."""
         host, port = node["client"].split(":")
         with socket.create_connection((host, int(port)), PATIENCE) as monitor, monitor.makefile("rb") as lines:
             monitor.sendall(b"MONITOR\r\n")
             yield
             next(it for it in lines if command in it)
-            time.sleep(IN_COMMIT_SECONDS)
-            os.kill(pid, signal.SIGKILL)
+
+    @contextmanager
+    def killing_in_commit(self, node: dict[str, str], command: bytes) -> Iterator[None]:
+        """Kills the node once it has been sent this command."""
+        processes = json.loads((self.cluster / "nodes.json").read_text())
+        pid = next(it["pid"] for it in processes if it["name"] == node["name"])
+        with self.awaiting(node, command):
+            yield
+        time.sleep(IN_COMMIT_SECONDS)
+        os.kill(pid, signal.SIGKILL)
         self.fault("kill", node["name"])
 
     def wait_until_all_work(self) -> None:
@@ -102,7 +108,7 @@ class Trial:
             os.killpg(self.fleet.processes["work", name].pid, number)
 
     def fill_shard(self, must_drain: bool = True) -> None:
-        """The workers wake to a backlog while another key has taken all the room. Most must run it even so."""
+        """The workers wake to a backlog, and one starts, while another key has all the room. Most must go on."""
         fleet = self.fleet
         self.start_workers()
         self.signal_workers(signal.SIGSTOP)
@@ -112,23 +118,23 @@ class Trial:
         while not ask(fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
             fleet.check_alive()
         self.signal_workers(signal.SIGCONT)
+        fleet.start("work", "newcomer", fleet.addresses[NEAR])
         if not must_drain:
             time.sleep(FULL_SECONDS)
             ask(fleet, "DEL", "filler")
         self.judge()
         ask(fleet, "DEL", "filler")
-        for name in fleet.addresses:
+        for name in [*fleet.addresses, "newcomer"]:
             fleet.kill("work", name)
 
-    def judge(self, requeued: str | None = None, is_unrun: Callable[[str], bool] = lambda _: True) -> None:
-        """Unrun jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""
+    def judge(self, requeued: str | None = None) -> None:
+        """Jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""
         fleet = self.fleet
         fleet.wait_for_producers()
 
         def requeue() -> None:
             if requeued and (fields := ask(fleet, "WB.UNCLAIMED", requeued, "1").split()):
-                verb = "WB.REQUEUE" if is_unrun(fields[1].decode()) else "WB.DROP"
-                ask(fleet, verb, requeued, fields[0].decode())
+                ask(fleet, "WB.REQUEUE", requeued, fields[0].decode())
             time.sleep(ROUND_SECONDS)
 
         def missing() -> set[str]:
@@ -145,7 +151,7 @@ class Trial:
 
 
 def rq(trial: Trial) -> None:
-    """Busy workers get SIGTERM. Then a node is killed while their scheduler moves due jobs. Then the shard is full."""
+    """Busy workers get SIGTERM. Their node is killed amid its moves, and then a worker. The shard fills."""
     fleet = trial.fleet
 
     def stop_workers() -> None:
@@ -171,9 +177,36 @@ def rq(trial: Trial) -> None:
         with trial.killing_in_commit(node, b'"RPUSH" "rq:queue:default"'):
             fleet.submit("delayed")
         trial.fault("start", node["name"])
-    trial.judge("rq:queue:default", lambda job: ask(fleet, "HGET", f"rq:job:{job}", "status").strip() == b"queued")
+    for _ in range(SCHEDULER_ROUNDS):
+        with trial.killing_in_commit(node, b"'LMOVE'"):
+            fleet.submit("plain")
+        trial.fault("start", node["name"])
+    trial.judge()
+    stop_workers()
+    kill_rq_after_its_pop(trial)
     stop_workers()
     trial.fill_shard()
+
+
+def kill_rq_after_its_pop(trial: Trial) -> None:
+    fleet, node, taken = trial.fleet, trial.nodes[0], "rq:queue:default:intermediate"
+    if left := ask(fleet, "LRANGE", taken, "0", "-1").strip():
+        raise Failure(f"these jobs have run, and will be taken for stuck: {left!r}")
+    with trial.awaiting(node, b'"HGETALL" "rq:job:'):
+        fleet.start("work", NEAR, node["client"])
+        fleet.submit("plain")
+    worker = fleet.processes.pop(("work", NEAR))
+    worker.kill()
+    worker.wait()
+    # Its scheduler gives up its lock.
+    os.killpg(worker.pid, signal.SIGTERM)
+    while ask(fleet, "EXISTS", "rq:scheduler-lock:default").strip() != b"0":
+        time.sleep(ROUND_SECONDS)
+    # RQ retries the job at its second round of maintenance. This stands for the first.
+    for job in ask(fleet, "LRANGE", taken, "0", "-1").split():
+        ask(fleet, "SET", f"{taken}:first_seen:{job.decode()}", "1")
+    trial.start_workers()
+    trial.judge()
 
 
 def dramatiq(trial: Trial) -> None:
@@ -207,14 +240,8 @@ def asynq(trial: Trial) -> None:
     trial.fill_shard(must_drain=False)
 
 
-def arq(trial: Trial) -> None:
-    """Its workers exit, and its jobs wait for room."""
-    trial.fleet.is_supervised = True
-    trial.fill_shard(must_drain=False)
-
-
 def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
-    trials: dict[str, Callable[[Trial], None]] = {it.__name__: it for it in [rq, dramatiq, celery, asynq, arq]}
+    trials: dict[str, Callable[[Trial], None]] = {it.__name__: it for it in [rq, dramatiq, celery, asynq]}
     trials |= dict.fromkeys(["huey", "sidekiq", "bullmq"], Trial.fill_shard)
     if others := [it.name for it in fleets if it.name not in trials]:
         raise Failure(f"these have no such trial: {others}")

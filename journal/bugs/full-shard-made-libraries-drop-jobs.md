@@ -27,6 +27,8 @@ Sidekiq has gained a file for it. Dramatiq's workers and RQ's scripts always hav
 | A full shard takes as many bytes as have been popped | Producers would take that room first |
 | List every pop of a full shard in the ledger | Each finished job would be listed, and the ledger would stop the drain |
 
-**Test.** `scripts/queues setups` now demands that the backlog runs while the shard stays full. BullMQ does that with no set-up. Asynq's delayed tasks and arq's workers wait for room, and lose nothing.
+**Test.** `scripts/queues setups` now demands that the backlog runs while the shard stays full. BullMQ does that with no set-up. Asynq's delayed tasks wait for room.
+The workers of arq exit. All its jobs ran once in one try, and in another one waited for its claim of five minutes to end, so the trial leaves arq out.
+Backlogs of their own, of about 500 to 700 jobs of 50 kB, were drained by Huey, Dramatiq and Celery. That showed that a worker of Celery could not start on a full shard, for its bindings and a lock. The trial now starts one.
 
 **Cost.** A refused write takes a second try. Jobs that a running job queues use the same room. Dramatiq's producers wait where they got `OOM`. The file for Sidekiq changes its Redis client, and that for the others changes two methods of redis-py.

@@ -1,15 +1,18 @@
 """A transport and a task class under which a Celery worker neither loses nor repeats a task when a node fails."""
 
 from collections.abc import Callable
-from functools import cache, partial
+from contextlib import suppress
+from functools import cache, cached_property, partial
 from logging import getLogger
+from threading import Event
 from typing import Any
 from uuid import uuid4
 
 import celery  # type: ignore[import-not-found]
+import celery.signals  # type: ignore[import-not-found]
 import kombu.transport.redis as stock  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import insist, persist
+from patient import ALLOW_OOM, insist, persist
 
 # A second copy of a task comes back within `visibility_timeout`, or when an operator requeues it.
 CLAIM_SECONDS = 24 * 3600
@@ -24,13 +27,22 @@ class QoS(stock.QoS):  # type: ignore[misc]
     def ack(self, *args: Any, **options: Any) -> None:
         persist(partial(super().ack, *args, **options))
 
+    def restore_visible(self, *args: Any, **options: Any) -> None:
+        """This takes a lock, and comes again. Celery's own exits if the shard has no room for that."""
+        with suppress(redis.OutOfMemoryError):
+            super().restore_visible(*args, **options)
+
     def restore_by_tag(self, *args: Any, **options: Any) -> None:
         insist(persist, partial(super().restore_by_tag, *args, **options))
 
 
+is_worker = Event()
+celery.signals.worker_init.connect(lambda **_: is_worker.set(), weak=False)
+
+
 def send(write: Callable[[], None]) -> None:
-    """A running task insists, since it sends its own retry and the next link of its chain. Others get `OOM`."""
-    if celery.current_task:
+    """A worker insists, since it binds its queues, and sends retries and the links of chains. Others get `OOM`."""
+    if is_worker.is_set() or celery.current_task:
         insist(write)
     else:
         write()
@@ -38,6 +50,11 @@ def send(write: Callable[[], None]) -> None:
 
 class Channel(stock.Channel):  # type: ignore[misc]
     QoS = QoS
+
+    @cached_property
+    def _refresh_binding(self) -> Any:
+        """A worker cannot start without this script."""
+        return self._create_client().register_script(ALLOW_OOM + stock.REFRESH_BINDING)
 
     def _queue_bind(self, *args: Any, **options: Any) -> None:
         send(partial(super()._queue_bind, *args, **options))

@@ -1,4 +1,4 @@
-"""An RQ worker that loses no job at a warm shutdown or on a full shard, and queues none twice when it reconnects."""
+"""An RQ worker that loses no job when it stops, is killed or meets a full shard, and queues none twice."""
 
 import time
 from contextlib import suppress
@@ -13,6 +13,14 @@ from patient import ALLOW_OOM, insist, is_full, overdraft
 LISTEN_SECONDS = 5
 # Longer than any outage through which a worker goes on trying.
 RECEIPT_SECONDS = 24 * 3600
+# How often an idle worker with several queues reads whether one has a job.
+POLL_SECONDS = 0.1
+MOVE_FIRST = """
+for _, queue in ipairs(KEYS) do
+  local id = redis.call('LMOVE', queue, queue .. ':intermediate', 'LEFT', 'RIGHT')
+  if id then return {queue, id} end
+end
+"""
 
 
 def moves_a_job(name: str, key: Any = "", *_: Any) -> bool:
@@ -100,11 +108,31 @@ class OnceRedis(redis.Redis):  # type: ignore[misc]
         return InsistentPipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
 
 
+class MovingQueue:
+    """Takes a job from several queues as RQ does from one: into a list, where it is found if its worker dies."""
+
+    @classmethod
+    def lpop(cls, queue_keys: list[str], timeout: int | None, connection: Any) -> Any:
+        end, move = time.monotonic() + (timeout or 0), ("EVAL", ALLOW_OOM + MOVE_FIRST, len(queue_keys), *queue_keys)
+        while True:
+            if connection.exists(*queue_keys) and (taken := connection.execute_command("WB.ONCE", uuid4().hex, *move)):
+                return taken
+            if timeout is None:
+                return None
+            if time.monotonic() > end:
+                raise rq.exceptions.DequeueTimeout(timeout, queue_keys)
+            time.sleep(POLL_SECONDS)
+
+
 class SafeWorker(rq.Worker):  # type: ignore[misc]
     """Stops only between jobs. RQ's own counts as idle for three writes after its pop, and then exits at once."""
 
     def __init__(self, *args: Any, connection: Any, **options: Any) -> None:
         super().__init__(*args, connection=OnceRedis(connection_pool=connection.connection_pool), **options)
+        self.queue_class: type = type("Queue", (MovingQueue, self.queue_class), {})
+
+    def prepare_job_execution(self, job: Any, remove_from_intermediate_queue: bool = False) -> None:
+        super().prepare_job_execution(job, remove_from_intermediate_queue=True)
 
     def _shutdown(self) -> None:
         self._stop_requested = True
