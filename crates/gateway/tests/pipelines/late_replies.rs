@@ -161,6 +161,43 @@ fn a_pop_that_glide_may_have_kept_through_a_restart_is_late() {
     }
 }
 
+#[test]
+fn so_is_one_that_it_may_have_kept_since_its_connection_broke() {
+    for (library, is_broken, others_back_for, is_late) in [
+        ("GlidePy", true, 0, true),
+        ("GlidePy", false, 0, false),
+        ("redis-py", true, 0, false),
+        ("GlidePy", true, 31, false),
+    ] {
+        let mut rig = Rig::new();
+        let [lost, bystander] = [rig.client(), rig.client()];
+        rig.send(lost, &format!("CLIENT SETINFO LIB-NAME {library}\r\n"));
+        assert_eq!(rig.listen(lost, 1), "+OK\r\n");
+        if is_broken {
+            rig.gateway.handle_broken(lost);
+        }
+        rig.gateway.handle_closed(rig.now, lost);
+        rig.wait(bystander, 40_000);
+        let first = rig.client();
+        rig.wait(first, 1000 * others_back_for);
+        let is_listed = is_doubted(rig, "GlidePy", "LPOP bar", 10);
+        assert_eq!(is_listed, is_late, "{library} {is_broken} {others_back_for}");
+    }
+}
+
+/// The node sees just what it sees of a program that has ended and started again.
+#[test]
+#[should_panic(expected = "only in the history")]
+fn known_bug_a_pop_that_glide_has_kept_since_a_proxy_closed_its_connection_is_late() {
+    let mut rig = Rig::new();
+    let lost = rig.client();
+    rig.send(lost, "CLIENT SETINFO LIB-NAME GlidePy\r\n");
+    assert_eq!(rig.listen(lost, 1), "+OK\r\n");
+    rig.gateway.handle_eof(rig.now, lost);
+    rig.gateway.handle_closed(rig.now, lost);
+    assert!(is_doubted(rig, "GlidePy", "LPOP bar", 10), "its job is only in the history");
+}
+
 /// While a replica restarts, a pop goes through another region. This worker waits for it, and reads it.
 #[test]
 #[should_panic(expected = "a delivered job is in doubt")]

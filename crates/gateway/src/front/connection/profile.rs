@@ -68,6 +68,8 @@ pub struct Profile {
     pub peer: SocketAddr,
     pub entrance: Entrance,
     pub opened: Duration,
+    /// It was opened soon after a restart, or after its host had lost a connection.
+    pub may_be_reconnection: bool,
     pub login: Login,
     pub password_check: PasswordCheck,
     pub search: SearchState,
@@ -121,6 +123,7 @@ impl Profile {
             peer,
             entrance,
             opened: now,
+            may_be_reconnection: false,
             login: if config.requires_login { stranger } else { Login::Known(Role::Admin) },
             password_check: PasswordCheck::None,
             search: SearchState::None,
