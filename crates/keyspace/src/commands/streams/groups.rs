@@ -9,6 +9,7 @@ use crate::errors::{self, error, quote};
 use crate::meter::Excess;
 use crate::value::{ConsumerGroup, Cursor, Entry, Stream, StreamId};
 use bytes::Bytes;
+use level::Level;
 use resp::Reply;
 
 const HELP: [&str; 7] = [
@@ -214,8 +215,14 @@ fn create_consumer(db: &mut Writer, args: &[Bytes]) -> Outcome {
 fn delete_consumer(db: &mut Writer, args: &[Bytes]) -> Outcome {
     let (place, name) = (db.place(&args[2])?, &args[4]);
     let pending = existing(db, place, &args[3])?.1.consumer(name).ok_or(count(0))?.pending_count();
-    db.meter()
-        .charge((pending + 1).saturating_mul(ConsumerGroup::change_cost(name.len(), db.prices())));
+    let (meter, each) = (db.meter(), ConsumerGroup::change_cost(name.len(), db.prices()));
+    let mut work = (pending + 1).saturating_mul(each);
+    if meter.level().reaches(Level::FOURTH) && meter.may_be_long() {
+        // The entries go in the order of their ids, so a long run of them finds the trees warm.
+        let cold = work.min(meter.limits().script_work());
+        work = cold + (work - cold) / 100 * db.prices().warm_percent();
+    }
+    meter.charge(work);
     edit(db, place, &args[3], |group| {
         group.remove_consumer(name);
         Ok(count(pending))

@@ -1,5 +1,6 @@
 //! Requests whose charge must follow their real work, in either direction.
 
+use super::refusing::{ADMIN, script};
 use super::*;
 
 fn with_default_limit() -> Rig {
@@ -192,4 +193,45 @@ fn known_bug_expired_events_are_late_when_very_many_keys_end_together() {
     let mut rig = after_mass_write(1000);
     (0..10).for_each(|_| drop(rig.wait(1, Duration::from_millis(10))));
     assert_eq!(rig.state.stats().expired, 100_000, "some keys have yet to be reported");
+}
+
+/// Runs the script so many times, with the number of each in `round`.
+fn run_rounds(rig: &mut Rig, rounds: usize, source: &str) {
+    for round in 0..rounds {
+        rig.time += Duration::from_secs(1);
+        let source = format!("local round = {round} {source}");
+        assert!(!rig.run_op(Op::Command(script(ADMIN, &source, "unused"))).is_error());
+    }
+}
+
+#[test]
+fn a_consumer_with_a_million_pending_entries_can_be_deleted() {
+    let mut rig = with_default_limit();
+    rig.run("xgroup create s g 0 mkstream");
+    let fill = "for i = 1, 4000 do redis.call('xadd', 's', '*', 'f', 'v') end \
+        redis.call('xreadgroup', 'group', 'g', 'c', 'streams', 's', '>')";
+    run_rounds(&mut rig, 250, fill);
+    rig.time += Duration::from_secs(20);
+    assert_eq!(rig.run("xgroup delconsumer s g c"), Reply::Integer(1_000_000));
+}
+
+/// BullMQ's script that finishes a job does this, once `removeOnComplete` has a count.
+#[test]
+#[should_panic(expected = "TOOCOSTLY")]
+fn known_bug_one_script_can_remove_250_000_finished_jobs() {
+    let mut rig = with_default_limit();
+    let fill = "for id = round * 2500, round * 2500 + 2499 do \
+        redis.call('hset', 'bull:mail:' .. id, 'data', ('x'):rep(200)) \
+        redis.call('zadd', 'completed', id, id) end";
+    run_rounds(&mut rig, 100, fill);
+    rig.time += Duration::from_secs(20);
+    let trim = "for _, id in ipairs(redis.call('zrevrange', 'completed', 1000, -1)) do \
+        local key = 'bull:mail:' .. id redis.call('hget', key, 'parentKey') \
+        redis.call('del', key, key .. ':logs', key .. ':dependencies', key .. ':processed', \
+        key .. ':failed', key .. ':unsuccessful') end \
+        return redis.call('zremrangebyrank', 'completed', 0, -1001)";
+    let op = Op::Command(script(ADMIN, trim, "unused"));
+    assert_eq!(rig.send(1, std::slice::from_ref(&op))[0].0, Outcome::Deferred);
+    rig.time += Duration::from_secs(2);
+    assert_eq!(rig.run_op(op), Reply::Integer(249_000));
 }
