@@ -9,8 +9,11 @@
 **Fix.** A whole restore copies the jobs into each folder that it sets aside, and `undo-restore` adds them to the node's file again.
 Keeping the file for as long as the restore stands would have listed its jobs again after any later loss of the restore's note.
 
-**Limits.** If such a node is emptied and not undone, the jobs are only in the history.
-The node was cut off when its workers died, so only its disk ever knew that those jobs were unread. It could copy them to the other nodes' set-aside folders once it runs, but it may be emptied before that, so no fix is complete. We have not tried that one.
-`known_bug_saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_restore` shows the case.
+**What that missed.** The jobs were lost if their node was emptied and not undone. The same went for a node that has no folder to set aside: a spare, a gateway, or one whose shards `restore --shard` had left alone.
+So a node that starts with saved jobs now offers them to every holder. One that has been restored since they were saved puts them in the folder that it has set aside. The node keeps a second file until a majority of each shard has answered.
 
-**Test.** `saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone` in `crates/waybill/tests/seats/unlisted.rs`.
+**Cost.** Such a start asks every holder once. After an undo several nodes report the same jobs, which a ledger lists once.
+
+**Limits.** A node that loses its disk before it has run again takes the jobs with it, restored or not. It was cut off when its workers died, so nothing else ever knew that they were unread. The other disks are just what they would be had the workers read them.
+
+**Test.** `saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone` and the two that follow it, in `crates/waybill/tests/seats/unlisted.rs`.

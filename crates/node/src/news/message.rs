@@ -6,7 +6,7 @@ use prost::{Message, Oneof};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Request {
-    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 12, 20, 30")]
+    #[prost(oneof = "Ask", tags = "1, 2, 3, 4, 5, 6, 7, 12, 20, 30, 31")]
     pub ask: Option<Ask>,
 }
 
@@ -40,11 +40,14 @@ pub enum Ask {
     /// For its gateway's lone takes in these slots.
     #[prost(message, tag = "30")]
     Takes(cluster::SlotSet),
+    /// To keep these jobs for the undo of any restore that has come after they were saved.
+    #[prost(message, tag = "31")]
+    Keep(SavedJobs),
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Response {
-    #[prost(oneof = "Answer", tags = "1, 2, 3, 4, 20, 30")]
+    #[prost(oneof = "Answer", tags = "1, 2, 3, 4, 20, 30, 31")]
     pub answer: Option<Answer>,
 }
 
@@ -63,6 +66,9 @@ pub enum Answer {
     Seat(host::seats::Reply),
     #[prost(message, tag = "30")]
     Takes(Takes),
+    /// Whether the machine has had such a restore as [`Ask::Keep`] means.
+    #[prost(bool, tag = "31")]
+    Keeps(bool),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -34,7 +34,7 @@ fn stop_with_saved_jobs() -> TestCluster {
 }
 
 fn has_saved_jobs(cluster: &TestCluster) -> bool {
-    cluster.data_dir("eu-0").join("unlisted-jobs").exists()
+    ["unlisted-jobs", "offered-jobs"].iter().any(|it| cluster.data_dir("eu-0").join(it).exists())
 }
 
 fn await_listed(cluster: &TestCluster) -> Vec<Reply> {
@@ -104,10 +104,8 @@ fn saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone() {
     }
 }
 
-/// Only the emptied disk knew that the job had not been read.
 #[test]
-#[should_panic(expected = "the saved job is not listed")]
-fn known_bug_saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_restore() {
+fn saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_restore() {
     let cluster = stop_with_saved_jobs();
     cluster.kill("all").unwrap();
     let names = ["us-east-0", "us-west-0", "ap-0", "eu-0"];
@@ -122,5 +120,28 @@ fn known_bug_saved_jobs_are_listed_if_their_node_is_emptied_after_a_mistaken_res
     }
     cluster.wipe("eu-0").unwrap();
     cluster.start("all").unwrap();
-    assert_eq!(await_listed(&cluster).len(), 2, "the saved job is not listed");
+    await_both_listed(&cluster);
+}
+
+/// Such a node has no folder that a restore sets aside.
+#[test]
+fn a_spares_saved_jobs_are_listed_after_a_restore_that_has_run_and_been_undone() {
+    let cluster = stop_with_saved_jobs();
+    succeeds(&cluster, "replace eu-0");
+    let mut holders = Vec::from_iter(cluster.nodes().unwrap().into_iter().map(|it| it.name));
+    holders.retain(|it| it != "eu-0");
+    for command in ["restore --from whole --replace --shard 0", "undo-restore"] {
+        cluster.kill("all").unwrap();
+        holders.iter().for_each(|it| _ = succeeds(&cluster, &format!("{command} --name {it}")));
+        cluster.start("all").unwrap();
+        await_listed(&cluster);
+    }
+    await_both_listed(&cluster);
+}
+
+fn await_both_listed(cluster: &TestCluster) {
+    let nodes = cluster.nodes().unwrap();
+    let has_file = |name: &str| cluster.data_dir(name).join("unlisted-jobs").exists();
+    eventually("the files to go", || nodes.iter().all(|it| !has_file(&it.name)).then_some(()));
+    assert_eq!(await_listed(cluster).len(), 2, "a saved job is not listed");
 }

@@ -2,6 +2,8 @@
 //! of them, so that they are listed at its next start if it stops or is killed.
 //! If it is a spare by then, it has no gateway, and a holder lists them for it.
 
+mod keepers;
+
 use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -15,7 +17,7 @@ use host::news::CALL_INTERVAL;
 use prost::Message;
 use rand::seq::IteratorRandom;
 use tracing::{info, warn};
-use wire::Time;
+use wire::{Recalled, Time};
 
 use crate::backup::{today, undone_by_restore};
 use crate::net::IO_TIMEOUT;
@@ -86,21 +88,38 @@ pub(crate) fn take_back(folder: &Path, shard: &Path) -> Result<()> {
 
 /// Returns whether the `source` folder has any jobs.
 fn add_to(folder: &Path, source: &Path) -> Result<bool> {
-    let (mut saved, path) = (read(&source.join(NAME))?, folder.join(NAME));
+    add_to_file(&folder.join(NAME), read(&source.join(NAME))?)
+}
+
+/// Returns whether there are any to add.
+fn add_to_file(path: &Path, mut saved: SavedJobs) -> Result<bool> {
     if saved.jobs.is_empty() {
         return Ok(false);
     }
     let mut seen = HashSet::new();
-    saved.jobs.extend(read(&path)?.jobs);
+    saved.jobs.extend(read(path)?.jobs);
     saved.jobs.retain(|it| seen.insert(it.encode_to_vec()));
-    crate::small_file::write_bytes(&path, &saved.encode_to_vec())?;
+    crate::small_file::write_bytes(path, &saved.encode_to_vec())?;
     Ok(true)
+}
+
+/// The first of these jobs that go in one request.
+fn portion_of(jobs: &[Recalled]) -> &[Recalled] {
+    let mut bytes = 0;
+    let fits = |job: &&Recalled| {
+        let has_room = bytes < PORTION_BYTES;
+        bytes += job.encoded_len();
+        has_room
+    };
+    &jobs[..jobs.iter().take_while(fits).count()]
 }
 
 /// Has holders list the jobs in a spare's folder. If the spare gets a seat first, its own gateway does that.
 pub fn hand_to_holder(folder: &Path, desk: Arc<Desk>) -> Result<()> {
     let path = folder.join(NAME);
-    let SavedJobs { mut jobs, date } = read(&path)?;
+    let saved = read(&path)?;
+    keepers::offer(folder, &saved, &desk);
+    let SavedJobs { mut jobs, date } = saved;
     if jobs.is_empty() {
         return Ok(());
     }
@@ -112,10 +131,7 @@ pub fn hand_to_holder(folder: &Path, desk: Arc<Desk>) -> Result<()> {
                 info!("the jobs in doubt from this node's last stop have been listed");
                 return delete(&path);
             }
-            let mut bytes = 0;
-            let portion = Vec::from_iter(jobs.iter().map_while(|job| {
-                (bytes < PORTION_BYTES).then(|| job.clone()).inspect(|it| bytes += it.encoded_len())
-            }));
+            let portion = portion_of(&jobs).to_vec();
             let (count, ask) = (portion.len(), Ask::List(SavedJobs { jobs: portion, date }));
             let seat = config.node_ids().choose(&mut rand::rng()).expect("a cluster has a node");
             match desk.ask(config.holder_name(seat), ask) {
@@ -132,6 +148,8 @@ impl Unlisted {
     pub fn load(folder: &DataFolder, desk: &Arc<Desk>, gateway: &mut Gateway) -> Result<Unlisted> {
         let (path, (hand, handed)) = (folder.files.path().join(NAME), mpsc::channel());
         let (saved, answering) = (read(&path)?, desk.clone());
+        keepers::keep_for_others(folder, desk);
+        keepers::offer(folder.files.path(), &saved, desk);
         desk.add_handler(move |ask| {
             let Ask::List(saved) = ask else { return None };
             let (done, listed) = mpsc::channel();
