@@ -22,12 +22,21 @@ An intent commits only if the other shards had settled theirs. One that was stil
 **What it cannot mend.** `undo-restore` names these keys, and exits with 1:
 
 - The set-aside shard was the decider, and its holder has since been told that there is no decision.
-- The other shard was stopped during the restore, as when the two share their nodes, or ran release 0.2.
+- The other shard was stopped during the restore on other nodes, or ran release 0.2.
 
 The first has no fix. The holder's clients have by then seen its keys without the write and may have changed them, while the decider's half was acknowledged. To tell the holder the old decision instead, the restored
 shard would have to know which of the last envelopes had committed. That takes a majority of the disks that are set aside, and a shard is restored when it has none.
 
-The second could be narrowed. The restored shard could copy the others' verdicts at its first start, before it serves. A replica that starts late would have to know that its copy is too late, or it would commit an intent
-that the other shard has given up. That was not built: the shard decides about as many requests as it holds, so the undo would still name keys, and every restore would wait for one more thing.
+**Shards that share their nodes** stop together, as the manual tells the operator, so the other could never be asked. Only the last of these was built.
+
+| | Why not |
+|---|---|
+| The restored shard asks at its first start, before it serves | A replica that starts late cannot tell that its copy is too late, and would commit an intent that the other shard has given up. Every restore would wait for one more thing |
+| `restore` reads the stopped shard's folder | The decisions that matter are in its last envelopes, and one disk cannot tell which of those have committed |
+| **The stopped shard's replica makes the copy as it applies the mark of its next start** | |
+
+A shard logs that mark before it serves anybody, so it has forgotten nothing by then. It is a place in the log, so a late replica makes the same copy, and nothing waits. `restore` leaves the shard's map in its folder, by which the replica knows the mark.
+It makes no copy if it is sent a later state, or if the shard has heard of the restored one's start before its own. The undo then names the keys, as before.
+`nor_does_it_if_the_two_shards_share_their_nodes` shows it. There the undo had exited with 1.
 
 A replica that has no such file, because its disk is empty, [waits for the peers that have one](bugs/empty-disk-tore-transactions-after-an-undo.md).

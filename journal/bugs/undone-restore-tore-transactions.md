@@ -1,6 +1,6 @@
 # An undone restore of one shard tore acknowledged transactions
 
-**Fixed** where the other shards run during the restore. Otherwise `undo-restore` names the keys, and exits with 1. Found by an independent test of the operator's tools.
+**Fixed** where the other shards run during the restore, or stop on the same nodes. Otherwise `undo-restore` names the keys, and exits with 1. Found by an independent test of the operator's tools.
 
 **How it showed.** A loaded shard was stopped, restored with `--shard`, started, and the restore was undone. 22 of 24 pairs of accounts no longer added up, and every command had exited with 0.
 

@@ -15,7 +15,7 @@ use super::running::Running;
 use crate::small_file::{Found, SmallFile};
 use crate::storage::DataFolder;
 
-const FILE: SmallFile<KeptVerdicts> = SmallFile::named("verdicts");
+pub(super) const FILE: SmallFile<KeptVerdicts> = SmallFile::named("verdicts");
 
 /// The verdicts for some `named` shards, which go back in time together, from what the others have told.
 pub(super) fn of_answers(

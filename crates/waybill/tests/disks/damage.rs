@@ -280,8 +280,8 @@ fn a_node_serves_again_whichever_small_file_is_emptied_zeroed_or_filled_with_noi
     fill(&cluster, "eu", 0..10);
     let data = cluster.data_dir("eu-0");
     let of_node = "news news.copy restored-seats restored deferred-restore earlier-news last-store \
-        original own-archive unlisted-jobs";
-    let of_shard = "first-level scripts envelopes restored verdicts".split(' ');
+        original own-archive unlisted-jobs offered-jobs";
+    let of_shard = "first-level scripts envelopes restored verdicts owed-verdicts".split(' ');
     let names = of_node.split_whitespace().map(|it| data.join(it));
     let paths = Vec::from_iter(names.chain(of_shard.map(|it| data.join("shard-0").join(it))));
     let noise = Vec::from_iter((0..200u32).map(|it| (it.wrapping_mul(2_654_435_761) >> 13) as u8));

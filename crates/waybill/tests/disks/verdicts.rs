@@ -26,11 +26,16 @@ fn holders() -> [String; 4] {
 
 /// Returns the new balance of the second account, unless the transfer has failed.
 fn transfer(client: &mut Client, pair: usize) -> Option<i64> {
+    try_transfer(client, pair).unwrap()
+}
+
+fn try_transfer(client: &mut Client, pair: usize) -> std::io::Result<Option<i64>> {
     let [from, to] = accounts(pair);
     [&["MULTI"][..], &["DECR", &from], &["INCR", &to], &["EXEC"]]
         .iter()
         .for_each(|it| client.queue(it));
-    match (0..4).map(|_| client.receive().unwrap()).last()? {
+    (0..3).try_for_each(|_| client.receive().map(drop))?;
+    Ok(match client.receive()? {
         Reply::Array(balances) => match balances[..] {
             [Reply::Integer(from), Reply::Integer(to)] => {
                 assert_eq!(-from, to, "pair {pair} is torn");
@@ -39,7 +44,7 @@ fn transfer(client: &mut Client, pair: usize) -> Option<i64> {
             _ => panic!("{balances:?}"),
         },
         _ => None,
-    }
+    })
 }
 
 /// Kills shard 1 amid transfers, until it is left with held keys. Returns the balances that were acknowledged, and what
@@ -75,6 +80,11 @@ fn kill_amid_transfers(cluster: &TestCluster) -> (Vec<i64>, String) {
 
 /// Starts the restored shard, and stops it once the other has forgotten its decisions.
 fn run_restored(cluster: &TestCluster) {
+    start_restored(cluster);
+    cluster.kill(&holders().join(",")).unwrap();
+}
+
+fn start_restored(cluster: &TestCluster) {
     start_again(cluster, "all");
     call(&mut patient(cluster, "eu-0"), &format!("GET {}", accounts(0)[1]));
     eventually("the decisions to be forgotten", || {
@@ -83,7 +93,6 @@ fn run_restored(cluster: &TestCluster) {
         let decider = saved.read(ShardId(0), SlotSet::EMPTY).unwrap();
         (decider.tables.holds.counts().decisions == 0).then_some(())
     });
-    cluster.kill(&holders().join(",")).unwrap();
 }
 
 #[test]
@@ -104,6 +113,41 @@ fn nor_does_it_if_the_nearest_replica_starts_with_an_empty_disk() {
         eventually("its copy", || (ready() > before).then_some(()));
         cluster.resume(deciders).unwrap();
     });
+}
+
+/// The decider stops with the restored shard, and so cannot be asked during the restore.
+#[test]
+fn nor_does_it_if_the_two_shards_share_their_nodes() {
+    let cluster = &TestCluster::start_with(2, |it| it.shards_per_node = 2.try_into().ok());
+    let (saved, nodes) = (back_up(cluster, "saved"), REGIONS.map(|it| format!("{it}-0")));
+    let balances = Vec::from_iter((0..PAIRS).map(|_| AtomicI64::new(0)));
+    thread::scope(|scope| {
+        for (pair, balance) in balances.iter().enumerate() {
+            let mut client = cluster.client(&nodes[pair % 4]);
+            scope.spawn(move || {
+                while let Ok(new) = try_transfer(&mut client, pair) {
+                    new.inspect(|&it| balance.store(it, Relaxed));
+                }
+            });
+        }
+        eventually("transfers", || balances.iter().all(|it| it.load(Relaxed) >= 5).then_some(()));
+        cluster.kill("all").unwrap();
+    });
+    nodes.iter().for_each(|it| drop(succeeds(restore(cluster, it, &saved, "--shard 1"))));
+    start_restored(cluster);
+    let owes = |node: &String| cluster.data_dir(node).join("shard-0/owed-verdicts").exists();
+    eventually("the verdicts", || (!nodes.iter().any(owes)).then_some(()));
+    cluster.kill("all").unwrap();
+    for node in &nodes {
+        succeeds(waybill("undo-restore", &cluster.config_path(), node, "--shard 1"));
+    }
+    cluster.start("all").unwrap();
+    let mut client = patient(cluster, "us-east-0");
+    for (pair, before) in balances.iter().map(|it| it.load(Relaxed)).enumerate() {
+        let balance = eventually("a transfer", || transfer(&mut client, pair));
+        assert!(balance > before, "pair {pair} has {balance}, and had {before}");
+    }
+    cluster.assert_replicas_agree();
 }
 
 /// Only an undo `by_id` lets the shard start without all its disks.

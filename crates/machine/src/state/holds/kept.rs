@@ -49,6 +49,12 @@ impl KeptVerdicts {
         self.unheard = self.unheard.union(&later.unheard);
     }
 
+    /// A shard that did not answer, and has these `slots`, has made its copy after all.
+    pub fn add_late(&mut self, holds: SavedHolds, slots: &SlotSet) {
+        self.others.push(holds);
+        self.unheard = self.unheard.difference(slots);
+    }
+
     pub fn open(&self) -> Verdicts {
         Verdicts(self.others.iter().cloned().map(Holds::load).collect())
     }
