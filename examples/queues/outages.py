@@ -14,6 +14,8 @@ from fleet import Failure, Fleet
 
 # The region, and for how many seconds. Each is longer than the clients' stock timeouts, and shorter than their leases.
 CUTS = [("ap", 7), ("us-east", 15)]
+# Lettuce's stock timeout is a minute. Only the libraries on streams have leases that outlast this.
+LONG_CUT, ON_STREAMS = ("eu", 70), {"faststream", "taskiq", "docket", "spring"}
 # These get SIGTERM, and are started again once they have stopped.
 STOPPED = ["eu", "us-west"]
 CALM_SECONDS = 8
@@ -83,7 +85,7 @@ def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
         for fleet in fleets:
             fleet.wait_for_workers()
 
-        for region, seconds in CUTS:
+        for region, seconds in [*CUTS, LONG_CUT] if all(it.name in ON_STREAMS for it in fleets) else CUTS:
             load.run_for(CALM_SECONDS)
             fault("cut", region)
             load.run_for(seconds)

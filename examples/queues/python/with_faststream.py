@@ -11,7 +11,7 @@ from faststream import FastStream
 from faststream.redis import RedisBroker, StreamSub
 from redis import ResponseError
 
-broker = RedisBroker(job.URL)
+broker = RedisBroker(job.PATIENT_URL)
 
 
 async def work() -> None:

@@ -7,7 +7,7 @@ import job
 from taskiq import SimpleRetryMiddleware
 from taskiq_redis import RedisStreamBroker
 
-broker = RedisStreamBroker(job.URL).with_middlewares(SimpleRetryMiddleware())
+broker = RedisStreamBroker(job.PATIENT_URL).with_middlewares(SimpleRetryMiddleware())
 
 
 @broker.task(task_name="perform", retry_on_error=True)

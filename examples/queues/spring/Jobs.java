@@ -7,22 +7,27 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import org.springframework.data.redis.RedisSystemException;
+import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
 import org.springframework.data.redis.connection.stream.Consumer;
 import org.springframework.data.redis.connection.stream.ReadOffset;
 import org.springframework.data.redis.connection.stream.StreamOffset;
 import org.springframework.data.redis.core.StringRedisTemplate;
 import org.springframework.data.redis.stream.StreamMessageListenerContainer;
+import org.springframework.data.redis.stream.StreamMessageListenerContainer.StreamReadRequest;
 
 public class Jobs {
   static final String STREAM = "jobs", GROUP = "workers", REGION = System.getenv("REGION");
 
   public static void main(String[] args) throws InterruptedException {
     var url = System.getenv("REDIS_URL");
-    var factory = new LettuceConnectionFactory(LettuceConnectionFactory.createRedisConfiguration(url));
+    // Lettuce must wait for a reply for longer than the hold.
+    var patient = LettuceClientConfiguration.builder().commandTimeout(Duration.ofSeconds(700)).build();
+    var factory = new LettuceConnectionFactory(LettuceConnectionFactory.createRedisConfiguration(url), patient);
     factory.start();
     var redis = new StringRedisTemplate(factory);
     if (args[0].equals("work")) {
@@ -39,7 +44,13 @@ public class Jobs {
       if (!error.getMostSpecificCause().getMessage().startsWith("BUSYGROUP")) throw error;
     }
     var container = StreamMessageListenerContainer.create(factory);
-    container.receive(Consumer.from(GROUP, REGION), StreamOffset.create(STREAM, ReadOffset.lastConsumed()), entry -> {
+    // By default the first error ends the subscription for good.
+    var request = StreamReadRequest.builder(StreamOffset.create(STREAM, ReadOffset.lastConsumed()))
+        .consumer(Consumer.from(GROUP, REGION))
+        .autoAcknowledge(false)
+        .cancelOnError(error -> false)
+        .build();
+    container.register(request, entry -> {
       record("ran", entry.getValue().get("name"));
       redis.opsForStream().acknowledge(GROUP, entry);
     });
