@@ -41,7 +41,8 @@ public class Jobs {
   static UnifiedJedis connect(String address) {
     // The default timeout of 2 s is too short. It must outlast a blocking pop, and the 2 s for which
     // Waybill counts on a client to wait.
-    var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(5000).build();
+    var config =
+        DefaultJedisClientConfig.builder().socketTimeoutMillis(5000).blockingSocketTimeoutMillis(5000).build();
     if (!address.startsWith("cluster:")) {
       // This client never sends a command again by itself.
       return RedisClient.builder().hostAndPort(HostAndPort.from(address)).clientConfig(config).build();

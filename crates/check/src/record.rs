@@ -212,6 +212,8 @@ pub struct Window {
     /// The cluster had a fifth voter, in a region with no clients.
     #[serde(default)]
     pub has_log_only: bool,
+    /// It parted two regions from two, under `commit = "nearest"`.
+    pub leaves_pairs: bool,
     pub wrong_clocks: Option<WrongClocks>,
     /// What the injector saw meanwhile.
     pub remark: String,

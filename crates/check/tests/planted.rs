@@ -81,6 +81,9 @@ fn entry(line: &str) -> Entry {
             Entry::Holdup(Holdup { node: node.into(), from, until, length })
         }
         "cut" => Entry::Fault(Window { isolated: vec![rest.into()], ..window() }),
+        "pairs" => {
+            Entry::Fault(Window { isolated: vec![rest.into()], leaves_pairs: true, ..window() })
+        }
         "skew" | "clock-nudge" => {
             let wrong_clocks = Some(WrongClocks::Minority(5000));
             Entry::Fault(Window { kind: first.into(), wrong_clocks, ..window() })
@@ -437,6 +440,8 @@ fn a_refusal_that_was_not_one() {
 #[test]
 fn a_minority_that_acts_alone() {
     plant(&[Minority], "cut 10-20 west \n 1@west 11-<21|19> INCR {a}counter = 1");
+    plant(&[Minority], "<pairs|cut> 10-20 west \n 1@west 11-19 INCR {a}counter = 1");
+    plant(&[Minority], "pairs 10-2000 west \n 1@west <900|1100>-1200 INCR {a}counter = 1");
     plant(&[CutOffReads], "cut 10-2000 west \n 1<!|>@west 1100-1101 GET {a}counter = nil");
     let refusals = "1~@west 11-12 GET {a}counter = -TRYAGAIN \n".repeat(5);
     plant(

@@ -1,6 +1,7 @@
 //! Faults of the links between regions.
 
 use anyhow::{Result, ensure};
+use cluster::{CommitRule, Config};
 use lab::local::{Fault, Impairment, LOG_ONLY_REGION, REGIONS};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -72,6 +73,8 @@ impl Act<'_> {
         let side = [self.region, REGIONS[self.strike.other]];
         self.aim_at("all");
         self.window.target = side.join("+");
+        let rule = Config::load(&self.cluster.config_path())?.tuning.commit;
+        self.window.leaves_pairs = rule == CommitRule::Nearest && !self.window.has_log_only;
         // A log-only node makes a majority of the other side.
         let isolated = if self.window.has_log_only { &side[..] } else { &REGIONS };
         self.window.isolated = isolated.iter().map(|&it| it.to_owned()).collect();

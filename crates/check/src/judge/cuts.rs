@@ -4,7 +4,8 @@ use super::{Judge, Promise};
 use crate::history::{Op, OpId};
 use crate::record::{Micros, Mode, SECOND, Window};
 
-/// What a region has heard before a cut can keep its reads linearizable for a head start more.
+/// What a region has heard before a cut can keep its reads linearizable for a head start more. For as long it lets a
+/// pair commit, under `commit = "nearest"`.
 const LAST_WORD: Micros = SECOND;
 
 impl Judge<'_> {
@@ -27,7 +28,9 @@ impl Judge<'_> {
                 if op.writes() {
                     writes += 1;
                     held += usize::from(op.mode.holds() && op.is_done());
-                    if is_done && !self.is_last_read(op, cut.from) {
+                    let is_of_pair =
+                        cut.leaves_pairs && op.sent <= cut.from + self.slack + LAST_WORD;
+                    if is_done && !is_of_pair && !self.is_last_read(op, cut.from) {
                         self.verdicts.breach(Promise::Minority, describe);
                     }
                 } else if op.mode == Mode::ReadOnly {
