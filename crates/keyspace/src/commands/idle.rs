@@ -33,7 +33,9 @@ impl Keyspace {
         let (_, reply) = command.idle?;
         command.admit(args, meter).ok()?;
         let mut reader = Reader::new(self, database, time.nanos(), 0, meter);
-        reply(&mut reader, args).ok().map(|reply| reader.finish(reply))
+        // It says only that there is nothing to do, which held at any earlier time too.
+        let reply = reply(&mut reader, args).ok()?;
+        Some(Reading { counts_time: false, ..reader.finish(reply) })
     }
 }
 

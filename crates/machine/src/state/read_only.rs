@@ -23,6 +23,7 @@ impl State {
     ) -> Reading {
         let (time, mut replies) = (time.max(self.tables.stamp), Vec::with_capacity(commands.len()));
         let (mut stamp, mut expires, mut is_repeatable) = (Time::ZERO, Time::MAX, true);
+        let mut counts_time = false;
         for args in commands.iter().take_while(|_| meter.check().is_ok()) {
             let Some(command) = keyspace::lookup_at(self.level(), &args[0]) else {
                 replies.push(meter.refuse(NOT_EVERYWHERE));
@@ -31,9 +32,18 @@ impl State {
             let reading = self.keyspace.read_metered(database, command, args, time, salt, meter);
             (stamp, expires) = (stamp.max(reading.stamp), expires.min(reading.expires));
             is_repeatable &= reading.is_repeatable;
+            counts_time |= reading.counts_time;
             replies.push(reading.reply);
         }
         let reply = meter.check().map_or_else(|it| meter.reply_for(it), |()| Reply::Array(replies));
-        Reading { reply, stamp, expires, is_repeatable, told_time: None, work: meter.work() }
+        Reading {
+            reply,
+            stamp,
+            expires,
+            is_repeatable,
+            counts_time,
+            told_time: None,
+            work: meter.work(),
+        }
     }
 }

@@ -236,6 +236,26 @@ fn long_lags_move_no_date() {
     }
 }
 
+/// Such a read has a floor that is a head start ahead of the clock, or more after a node's clock has jumped.
+#[test]
+fn a_quorum_read_tells_no_less_of_a_life_than_is_left() {
+    let mut scene = Scene::new(Plan { reads: cluster::ReadProof::Quorum, ..Plan::new(1, 4) });
+    scene.begin(0, "key");
+    scene.wait(2000);
+    let end = Duration::from_millis(scene.ask(0, "PEXPIRETIME key").parse().unwrap());
+    for jump in [0, 400] {
+        scene.0.jump_monotonic(3, Duration::from_millis(jump));
+        for read in ["PTTL key", "EVAL_RO return(redis.call('PTTL',KEYS[1])) 1 key"] {
+            for node in 0..4 {
+                let left = Duration::from_millis(scene.ask(node, read).parse().unwrap());
+                let date = Duration::from_nanos(scene.0.true_time().nanos());
+                let short = end.saturating_sub(date + left);
+                assert!(short <= Duration::from_millis(2), "{read} is {short:?} short at {node}");
+            }
+        }
+    }
+}
+
 /// An expiry is kept as an age, so its date follows the calendar. In Redis the date stays, and the TTL changes.
 #[test]
 #[should_panic(expected = "the date has moved")]
