@@ -59,4 +59,4 @@ With ap out, no request failed in us-east or us-west when eu's node died, crashe
   - **It is not the fifth voter's.** A quorum is all who are heard in any bare majority of an odd shard. By the code, two of three do the same, and did in 0.2.1. Three of four do not.
   - **No promise of 0.2.1 is broken.** Every life still ends at one place in the order, and none early.
   - **Tried.** A large write-off waits a second for the silent replicas, but only if the state has lives, and this replica's state was still behind. We had it wait then too. The seed then failed 0.7 s later, by the same 182 ms.
-    The cure is to let a stopwatch run up to `latest`. That weakens what keeps lives from ending early, so we left it.
+    The cure is to let a stopwatch run up to `latest`. That weakens what keeps lives from ending early, so we left it. [A narrower form](bugs/slow-answers-lengthened-lives.md) has since fixed this seed.

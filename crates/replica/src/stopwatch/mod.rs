@@ -47,6 +47,8 @@ pub struct Stopwatch {
     /// Whether it knows the cluster's clock, and whether it has ever been able to make findings.
     knows_time: bool,
     has_run: bool,
+    /// By how much the time that it has just found may be behind. Absent once its bounds have borne that time out.
+    may_trail_by: Option<Duration>,
     /// Since when it has heard a majority without a break.
     in_touch_since: Option<Duration>,
     /// The age up to which it has timed the settled lives, but for the finding that it has `missed`.
@@ -103,6 +105,7 @@ impl Stopwatch {
             elapsed: Elapsed::since(stopped).with_stop(stop),
             knows_time: false,
             has_run: false,
+            may_trail_by: Some(Duration::ZERO),
             in_touch_since: None,
             timed: own.timed,
             vouched: Time::ZERO,
@@ -167,6 +170,12 @@ impl Stopwatch {
         let by_stopwatch = self.own.at + gain - loss;
         self.knows_time = now.cluster_time != Time::ZERO;
         self.own.at = if self.knows_time { now.cluster_time } else { by_stopwatch };
+        self.may_trail_by = match bounds.latest.filter(|_| self.knows_time) {
+            Some(latest) => {
+                self.may_trail_by.and(Some(latest.since(self.own.at))).filter(|&it| it > TOLERANCE)
+            }
+            None => (!self.knows_time || self.may_trail_by.is_some()).then_some(Duration::ZERO),
+        };
         self.own.wall = self.elapsed.clocks().1;
         self.own.shift(span(by_stopwatch, self.own.at));
         self.spare = self.spare + gain - loss;
@@ -216,8 +225,10 @@ impl Stopwatch {
             }
         }
         // A stopwatch that is far ahead of the age may have gained, so it saves nothing up against a later leap.
+        // It is no leap if a clock that was found on slow answers is put right.
         if self.knows_time {
-            let age = self.own.at + TOLERANCE - tables.ageing.written_off();
+            let at = self.own.at + self.may_trail_by.unwrap_or_default();
+            let age = at + TOLERANCE - tables.ageing.written_off();
             self.lower_to(age.max(tables.age()));
         }
         let by_wall = self.missed.map_or(Time::MAX, |it| it.age_by(self.own.wall));

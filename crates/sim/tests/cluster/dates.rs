@@ -256,6 +256,42 @@ fn a_quorum_read_tells_no_less_of_a_life_than_is_left() {
     }
 }
 
+/// One of two replicas restarts, so its debt is a quorum's, as in any bare majority of three or five. Its wall clock is wrong by
+/// `skew`, so it goes by answers, which come `lag` milliseconds late.
+/// Returns by how many milliseconds a life from before has become longer.
+fn lengthening_by_slow_answers(skew: i64, lag: u64) -> i64 {
+    let mut scene = Scene::new(Plan::new(1, 2));
+    scene.begin(0, "key");
+    let date = |scene: &mut Scene| scene.ask(0, "PEXPIRETIME key").parse::<i64>().unwrap();
+    let before = date(&mut scene);
+    scene.wait(3000);
+    scene.kill([1]);
+    scene.0.skew(1, skew);
+    scene.0.lag(1, Duration::from_millis(lag));
+    scene.start([1]);
+    scene.wait(3000);
+    scene.0.lag(1, Duration::ZERO);
+    scene.0.skew(1, 0);
+    scene.wait(10_000);
+    date(&mut scene) - before
+}
+
+#[test]
+fn no_life_is_longer_for_a_clock_that_was_found_on_slow_answers() {
+    for lag in [200, 400] {
+        assert_eq!(lengthening_by_slow_answers(5000, lag), 0, "with a lag of {lag} ms");
+    }
+}
+
+/// The replica can time an envelope only from when it came, by a clock that is behind. It has one stopwatch for all lives.
+#[test]
+fn known_bug_lives_are_longer_if_envelopes_come_while_that_clock_is_behind() {
+    waybill_sim::jitter::fails_some("lives are longer", || {
+        let [prompt, slow] = [0, 200].map(|lag| lengthening_by_slow_answers(-300, lag));
+        assert!(slow <= prompt + 25, "lives are longer by {slow} ms, and not by {prompt}");
+    });
+}
+
 /// An expiry is kept as an age, so its date follows the calendar. In Redis the date stays, and the TTL changes.
 #[test]
 #[should_panic(expected = "the date has moved")]
