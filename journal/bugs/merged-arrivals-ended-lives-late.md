@@ -18,7 +18,19 @@
 
 **What is open.** A backlog that fills the word still costs about a fortieth of its length for each late lane.
 The cause is the word's size: its 80 ranges are spread over all late lanes, and each takes its latest arrival. A merge never makes an arrival earlier, so no life ends early, and all replicas end it at the same place in the order.
-That is all that release 0.2.1 promised, and it has the same code. Each cure above changes what goes with every heartbeat, so none was tried for 0.3.0.
+That is all that release 0.2.1 promised, and it has the same code. It takes a delayed write, which [the promises](../../docs/promises.md#assumptions) already allow to outlast its TTL.
+
+**An attempt failed.** From level 4 no peer runs release 0.2, so a word could be longer. [The trial](../trials/more-arrivals-in-a-word.patch) has three lanes that each fall a millisecond further behind in every millisecond:
+
+| Ranges | Late by, after 1 s | After 5 s | Bytes in each heartbeat | CPU to make each envelope's timing |
+|---|---|---|---|---|
+| 80 | 51 ms | 264 ms | 2,400 | 0.13 ms |
+| 320 | 11 ms | 69 ms | 9,700 | 1.1 ms |
+| 640 | 5 ms | 35 ms | 19,400 | 4 ms |
+| 1,280 | 2 ms | 17 ms | 37,600 | 13 ms |
+
+The 14 scenes with "narrow" in their names passed with 640. But the error still grows with the backlog, and the timing, which has as many ranges, goes in every envelope. So a shard that is behind would spend eight times the bytes and thirty times the CPU on saying so.
+No word of a fixed size is exact for every backlog. Ranges with a slope would be exact for a smooth one like this, and not for an uneven one. They would change the replicated rule by which no life ends early, and were not tried.
 
 **Test.** `merging_spreads_its_error_evenly_over_a_growing_delay` in `crates/replica/src/stopwatch/word.rs` allows one lane 8 ms, where it allowed 40.
 `known_bug_a_long_backlog_in_several_lanes_puts_lives_off_too_far` shows the rest.

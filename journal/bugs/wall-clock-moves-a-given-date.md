@@ -38,7 +38,23 @@ But a step must rewrite every such key. Three real nodes on two cores had a mill
 
 Clocks that are being slewed step the calendar for every 50 ms, and each step would stop the shard again. The trial also leaves out fields, `RENAME`, checkpoints and moves.
 Spreading the work over many envelopes would leave dates wrong meanwhile. It would still stamp every such key, which cancels its `WATCH` and puts it in the archive's next increment.
-What is left untried is to keep with each key the calendar by which it was dated, and to move its end only as that nears. That changes the layout of entries and fields, and all that saves or moves them.
+
+**So did a lazy one.** [That trial](../trials/dated-keys-settle-lazily.patch) keeps, in the spare bits of a key's expiry, the calendar by which it was dated. A step rewrites nothing. `TTL` and `EXPIRETIME` make up for a step of up to 1 s, and the sweep
+moves the end two seconds before it comes. Until then the key must count as alive for a second longer, since an entry knows no calendar. One shard's state, with an envelope every 10 ms, showed this:
+
+| Case | Result |
+|---|---|
+| One key, and a step of 60 ms either way | The date stays, and the key ends by it |
+| 100,000 keys with one date, and no step | All end in time |
+| A million with one date, and no step | The sweep falls behind. 267,314 are alive 20 ms after their date, and 182,738 after 500 ms. Now none is |
+| One key, and no step | It gets a new stamp before it ends, as a write would give it |
+| One key, and a step of 900 ms ahead | It ends 900 ms sooner than it would have |
+
+So it breaks expiry to the millisecond with no fault at all. We went no further: it leaves out fields, `EXPIRE GT`, `export`, and what a move or a restore adds to an expiry. A second index, by date, would need no sweep, but every test of a life would then need the calendar.
+
+**The last row holds for any design, and for any size of step.** Take two pasts. In one, all wall clocks were 60 ms slow and are put right. In the other they were right, and are set 60 ms ahead. The nodes see the same in both.
+In the first, a key must end 60 ms sooner than its age says, or its date has moved. In the second that ends it early, by a step of the wall clocks. So a date can stay true only where a step may shorten a life. A limit on the step only bounds by how much.
+That is a choice between two rules, and we keep the one under which a lock is never released early.
 
 What `import` reports after a step is true: the copy ends that much sooner or later than its source. `import --mirror` gives it the date again.
 
