@@ -3,7 +3,8 @@
 //! A gateway takes any late commit for a queue, and sends less. If it is a queue, the shard then commits as much as
 //! before. If it is not, commits stay as late and the shard commits less and less. Only a replica can see which, since it sees the
 //! writes of all gateways. It then tells them the *base*, and they allow their queueing on top of that. Its
-//! envelopes tell its peers, whose gateways would otherwise be crowded out.
+//! envelopes tell its peers, whose gateways would otherwise be crowded out. Commits that are only a little late close the
+//! windows only a little, so it also finds a base wherever its own syncs are slow enough to explain them.
 //!
 //! This is a guess, so it is tried: a base is dropped if the wider windows bring a queue and no more work. And it is found anew
 //! every so often while there is a queue, which would hide that its cause has gone.
@@ -54,6 +55,8 @@ pub struct BaseCommit {
     commits: u32,
     took: Duration,
     finding: Finding,
+    /// What a commit takes with this replica's quickest syncs, as of the last period.
+    by_syncs: Duration,
     /// The highest base that a peer has lately told, and until when that counts.
     heard: (u32, Duration),
 }
@@ -67,7 +70,8 @@ impl BaseCommit {
     /// See [`crate::Payload::base_commit_ms`].
     pub fn found_millis(&self) -> u32 {
         let Finding::Base { least, .. } = self.finding else { return 0 };
-        least.took.min(BASE_MAX).as_millis() as u32 / STEP_MS * STEP_MS
+        let steps = |time: Duration| time.min(BASE_MAX).as_millis() as f64 / f64::from(STEP_MS);
+        steps(least.took).floor().max(steps(self.by_syncs).ceil()) as u32 * STEP_MS
     }
 
     /// Another lane's envelope has been applied, so long after it was stamped.
@@ -88,7 +92,7 @@ impl BaseCommit {
         now: Duration,
         payload: &Bytes,
         took: Duration,
-        rtt: impl FnOnce() -> Duration,
+        rtt_and_sync: impl FnOnce() -> (Duration, Duration),
     ) {
         self.bytes += payload.len();
         self.commits += 1;
@@ -101,8 +105,12 @@ impl BaseCommit {
             rate: self.bytes as f64 / length.as_secs_f64(),
             took: self.took / self.commits,
         };
-        let finding = self.review(sample, rtt().max(COMMIT_RTT_MIN), now < self.heard.1);
-        *self = BaseCommit { began: now, finding, heard: self.heard, ..BaseCommit::default() };
+        let (rtt, sync) = rtt_and_sync();
+        let rtt = rtt.max(COMMIT_RTT_MIN);
+        // A commit waits for the sync that is under way, and then for its own.
+        self.by_syncs = rtt + sync * 2;
+        self.finding = self.review(sample, rtt, now < self.heard.1);
+        (self.began, self.bytes, self.commits, self.took) = (now, 0, 0, Duration::ZERO);
     }
 
     fn review(&self, sample: Sample, rtt: Duration, has_heard: bool) -> Finding {
@@ -123,6 +131,9 @@ impl BaseCommit {
             _ if took <= rtt + COMMIT_QUEUEING => Finding::Prompt,
             // The queue that a peer's base allows must not be taken for a higher one.
             _ if has_heard => Finding::Late(sample),
+            _ if took <= self.by_syncs + COMMIT_QUEUEING / 2 => {
+                Finding::Base { least: sample, queued_periods: 0 }
+            }
             Finding::Late(best) if rate * OTHER_RATE >= best.rate && rate < best.rate => {
                 Finding::Late(best)
             }
@@ -141,11 +152,15 @@ mod tests {
 
     /// The base after each period, in which the shard commits so many kB, each in so many ms.
     fn bases(periods: &[(usize, u64)]) -> Vec<u32> {
+        bases_with_syncs_of(0, periods)
+    }
+
+    fn bases_with_syncs_of(sync: u64, periods: &[(usize, u64)]) -> Vec<u32> {
         let (mut base, mut now) = (BaseCommit::default(), Duration::ZERO);
         let after = |&(kilobytes, took): &(usize, u64)| {
             let (payload, took) = (vec![0; kilobytes * 1000].into(), Duration::from_millis(took));
             now += PERIOD;
-            base.note_own(now, &payload, took, || Duration::ZERO);
+            base.note_own(now, &payload, took, || (Duration::ZERO, Duration::from_millis(sync)));
             base.millis(now)
         };
         periods.iter().map(after).collect()
@@ -154,6 +169,13 @@ mod tests {
     #[test]
     fn a_queue_is_no_base_even_if_the_shard_becomes_slower() {
         assert_eq!(bases(&[(900, 800), (880, 500), (910, 370), (300, 900), (290, 400)]), [0; 5]);
+    }
+
+    #[test]
+    fn slow_syncs_are_a_base_though_the_rate_never_falls() {
+        let periods = [(900, 620), (900, 420), (900, 380)];
+        assert_eq!(bases_with_syncs_of(120, &periods), [0, 400, 400]);
+        assert_eq!(bases_with_syncs_of(40, &periods), [0; 3]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use waybill_gateway::{ClientId, Priority};
-use wire::{Batch, Op, OpId, Outcome, Outcomes, Request, Response, Time};
+use wire::{Batch, Op, OpId, Outcome, Outcomes, Request, Response, Status, Time};
 
 use super::rig::{FIRST, NEAR, Rig, open};
 
@@ -42,6 +42,8 @@ struct Scene {
     /// The batches that are queued in the shard, each with when it is answered.
     batches: VecDeque<(Duration, Batch)>,
     busy_until: Duration,
+    /// It goes on committing the writes of other gateways.
+    serves_others: bool,
     steps: usize,
 }
 
@@ -55,6 +57,7 @@ impl Scene {
             listed,
             batches: VecDeque::new(),
             busy_until: Duration::ZERO,
+            serves_others: false,
             steps: 0,
         }
     }
@@ -103,6 +106,13 @@ impl Scene {
         found.expect("no connection is shed")
     }
 
+    /// Answers this gateway nothing for so long.
+    fn stall(&mut self, seconds: u64) {
+        let length = Duration::from_secs(seconds);
+        self.batches.iter_mut().for_each(|it| it.0 += length);
+        self.busy_until += length;
+    }
+
     fn step(&mut self) {
         (self.rig.now, self.steps) = (self.rig.now + STEP, self.steps + 1);
         let now = self.rig.now;
@@ -128,7 +138,10 @@ impl Scene {
         self.rig.advance();
         while let Some((replica, request)) = self.rig.gateway.poll_request() {
             match request {
-                Request::Ping(()) => self.rig.respond(replica, Response::Pong(open())),
+                Request::Ping(()) => {
+                    let since_commit_ms = self.serves_others.then_some(0);
+                    self.rig.respond(replica, Response::Pong(Status { since_commit_ms, ..open() }))
+                }
                 Request::Submit(submit) if submit.batch.seq > 0 => {
                     let count = commands_of(&submit.batch).len() as u32;
                     self.busy_until = self.busy_until.max(now) + self.service * count;
@@ -247,6 +260,48 @@ fn a_crowd_that_takes_turns_leaves_its_backlog_in_its_sockets() {
     assert_eq!(scene.run(15).errors, 0);
     let queued = scene.rig.gateway.stats().usage.queued_bytes;
     assert!(queued < 2 << 20, "{queued}");
+}
+
+/// Each connection awaits its one command, so no reply gives that more time.
+fn crowded_by(command: &str) -> Scene {
+    let mut scene = Scene::new(100_000);
+    scene.service *= 2;
+    scene.add(300, command, None);
+    assert_eq!(scene.run(5).errors, 0);
+    scene
+}
+
+#[test]
+fn writes_in_flight_get_their_replies_if_an_overloaded_shard_becomes_slower() {
+    let mut scene = crowded_by(&format!("RPUSH {FIRST} x"));
+    scene.service *= 6;
+    let tally = scene.run(10);
+    assert!(tally.pushes >= 60 && tally.errors == 0, "{tally:?}");
+}
+
+#[test]
+fn they_wait_while_it_commits_only_the_writes_of_other_gateways() {
+    let mut scene = crowded_by(&format!("RPUSH {FIRST} x"));
+    scene.serves_others = true;
+    scene.stall(2);
+    assert_eq!(scene.run(6).errors, 0);
+}
+
+#[test]
+fn they_are_answered_in_time_once_it_commits_nothing() {
+    let mut scene = crowded_by(&format!("RPUSH {FIRST} x"));
+    scene.stall(60);
+    (0..STEPS_IN_SECOND * 3 / 2).for_each(|_| scene.step());
+    assert!(scene.connections.iter().all(|it| it.tally.errors > 0));
+}
+
+#[test]
+fn a_client_that_may_repeat_its_write_is_answered_before_it_would() {
+    let mut scene = crowded_by(&format!("rpush {FIRST} x"));
+    scene.serves_others = true;
+    scene.stall(60);
+    scene.run(2);
+    assert!(scene.connections.iter().all(|it| it.tally.errors > 0));
 }
 
 /// Pops and pushes each come at twice what the shard could take of both.

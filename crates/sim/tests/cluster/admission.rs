@@ -81,7 +81,7 @@ fn load_with_syncs_of(sync_millis: u64, connections: usize, depth: usize, pace: 
 /// Each commit then takes longer than a queue may, however little is sent. Each region used to get 18 to 32 writes a second.
 #[test]
 fn loaders_in_every_region_keep_their_pace_where_syncs_are_slow() {
-    load_with_syncs_of(120, 20, 8, 60.0);
+    jitter::passes_all(|| load_with_syncs_of(120, 20, 8, 60.0));
 }
 
 /// No write fails, but each region gets only 30 to 45 a second.

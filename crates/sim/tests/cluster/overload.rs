@@ -227,3 +227,19 @@ fn each_limit_binds() {
         assert!(goodput(capacity) < 65.0, "{capacity:?}");
     }
 }
+
+/// Each time that a worker asks again, the shard looks up all its queues.
+#[test]
+#[should_panic(expected = "idle workers are refused")]
+fn known_bug_idle_workers_on_a_thousand_queues_fill_their_shard() {
+    let mut scene = Scene::new(Plan::new(1, 4));
+    let queues = String::from_iter((0..1000).map(|it| format!("{{}}q{it} ")));
+    let command = Command::Other(format!("BRPOP {queues}0.2"));
+    for node in 0..4 {
+        let workers = Traffic::new(node, 0, command.clone(), f64::INFINITY);
+        scene.add(Traffic { connections: 200, depth: 1, ..workers });
+    }
+    let span = scene.run(3000);
+    let measure = scene.load.measure(&span, |_| true);
+    assert_eq!(measure.refused, 0, "idle workers are refused: {measure}");
+}
