@@ -320,6 +320,20 @@ fn pops_that_find_nothing_leave_room_for_pushes() {
     assert!(tally.jobs >= 425, "{tally:?}");
 }
 
+/// A node that is short of CPU can starve the pushes in their sockets while the shard's commits are prompt.
+#[test]
+fn writers_sockets_matter_more_while_pops_find_nothing_in_a_prompt_shard() {
+    let mut scene = Scene::new(100);
+    scene.add_workers(10, None);
+    scene.run(1);
+    assert!(!scene.rig.gateway.lacks_jobs());
+    scene.run(2);
+    assert!(scene.rig.gateway.lacks_jobs());
+    scene.connections.clear();
+    scene.run(3);
+    assert!(!scene.rig.gateway.lacks_jobs());
+}
+
 /// The jobs of the next 20 s, and those that a connection gets beside a refusal. The latter are listed as in doubt.
 fn jobs_and_doubts(scene: &mut Scene) -> (usize, usize) {
     let (mut jobs, mut in_doubt) = (0, 0);
