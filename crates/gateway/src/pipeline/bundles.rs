@@ -93,6 +93,12 @@ fn request_of(command: &Command) -> Option<Request> {
     Request::of(plan.request().filter(|_| is_simple)?)
 }
 
+/// The slot of its list, if it is an unsent and untried request that only saves data and pushes to that.
+pub(super) fn queue_of(command: &Command) -> Option<u16> {
+    let Kind::Enqueue(list) = request_of(command)?.kind else { return None };
+    Some(slot_of(&list))
+}
+
 impl Pipeline {
     /// The commands from this number on that have no reply yet.
     pub(super) fn unanswered_from(&self, first: u64) -> impl Iterator<Item = (u64, &Command)> {

@@ -3,6 +3,8 @@
 //! In a *convoy*, each [save](super::hand_outs) for another shard than the next hand-out's is a *guest*: it becomes a
 //! [request across shards](super::crossing) which the hand-out's shard decides. All the guests' keys are held together. Then the
 //! commands leave as any pipeline's do, and each job is in one log, which voids whatever follows a save that it leaves out.
+//!
+//! A job in `MULTI` is such a request already. It can be a member if one shard decides the whole convoy.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +14,7 @@ use wire::fingerprint;
 use wire::holds::{Loan, family_of, word_of};
 
 use super::Pipeline;
+use super::bundles::queue_of;
 use super::command::{Command, Stage};
 use super::crossing::{Crossing, PROMPT_BYTES};
 use super::destinations::Destinations;
@@ -21,6 +24,9 @@ use crate::shards::{Order, View};
 
 /// Fewer jobs are as quick if each waits for its saves, which holds no key.
 const JOBS_MIN: usize = 4;
+
+/// A transaction counts as so many, since it waits for its holds and for the commands on either side.
+const TRANSACTION_JOBS: usize = 2;
 
 /// So often a convoy may stop for a commit. Its holds must outlast that.
 const WAITS_MAX: usize = 2;
@@ -46,6 +52,8 @@ pub struct Convoys {
     families: u64,
     /// Where the writes of each slot have gone since it began.
     slots: BTreeMap<u16, Destinations>,
+    /// Where all its members have gone.
+    sent: Destinations,
     /// The bytes in the last loan of each key that several of its guests save, by fingerprint.
     weights: BTreeMap<u32, usize>,
 }
@@ -64,19 +72,26 @@ impl Convoys {
     /// Whether a write could outlive an earlier one of its slot that has gone to another shard, because one of them is a guest.
     #[inline]
     pub fn could_leave_hole(&self, plan: &Plan, target: Option<ShardId>, head: u64) -> bool {
-        head < self.members.end && has_sibling_outside(&self.slots, plan, target, head)
+        let spans_slots = || plan.crossing.is_some() && slot_of(plan).is_none();
+        head < self.members.end
+            && (has_sibling_outside(&self.slots, plan, target, head)
+                || spans_slots() && self.sent.has_any_outside(target, head))
     }
 
     #[inline]
     pub fn note_logged(&mut self, number: u64, plan: &Plan, target: Option<ShardId>) {
-        if let Some(slot) = slot_of(plan).filter(|_| self.has(number)) {
-            self.slots.entry(slot).or_default().note(number, target);
+        if self.has(number) {
+            self.sent.note(number, target);
+            if let Some(slot) = slot_of(plan) {
+                self.slots.entry(slot).or_default().note(number, target);
+            }
         }
     }
 
     /// All that has been sent is to be sent again.
     pub fn forget_sent(&mut self) {
         self.slots.clear();
+        self.sent = Destinations::default();
     }
 
     pub fn note_loan(&mut self, loan: &Loan) {
@@ -109,6 +124,13 @@ struct Member<'a> {
     job: usize,
 }
 
+impl Member<'_> {
+    /// Whether it is a whole job in `MULTI`, whose `home` is its queue's shard.
+    fn is_transaction(&self) -> bool {
+        self.plan.crossing.is_some()
+    }
+}
+
 /// How a convoy's members use one key.
 struct Use {
     /// The shard that would decide it. Absent if some member needs it in another, or at home.
@@ -126,7 +148,7 @@ struct Use {
 struct Survey {
     /// Each with its number and its deciding shard.
     guests: Vec<(u64, ShardId, Box<Crossing>)>,
-    /// How many hand-outs have a guest.
+    /// How many hand-outs have a guest, or are transactions.
     jobs: usize,
     /// One past the number of the last of those.
     end: u64,
@@ -193,7 +215,7 @@ fn families_at_home(members: &[Member], survey: &Survey) -> u64 {
     let is_guest = |number| survey.guests.binary_search_by_key(&number, |it| it.0).is_ok();
     let at_home = || members.iter().filter(|it| it.number < survey.end && !is_guest(it.number));
     let mut families = 0;
-    if at_home().any(|it| it.home != survey.guests[0].1) {
+    if survey.guests.first().is_some_and(|first| at_home().any(|it| it.home != first.1)) {
         for member in at_home().filter(|it| !it.plan.hands_out()) {
             for_each_command(member.plan, |spec, args| {
                 spec.keys(args).iter().for_each(|key| families |= family_of(word_of(key)));
@@ -211,6 +233,22 @@ pub(super) fn is_simple(command: &Command) -> bool {
         && !command.is_large()
 }
 
+/// Ends a convoy before it has both a transaction and members for several shards. Nothing can pass a transaction, which may be turned away from its queue.
+#[derive(Default)]
+struct OneDecider {
+    first: Option<ShardId>,
+    has_others: bool,
+    has_transaction: bool,
+}
+
+impl OneDecider {
+    fn admit(&mut self, plan: &Plan, shard: ShardId) -> bool {
+        self.has_others |= *self.first.get_or_insert(shard) != shard;
+        self.has_transaction |= plan.crossing.is_some();
+        !(self.has_others && self.has_transaction)
+    }
+}
+
 /// The first commands that can each go into one shard's batch as they are, up to the last hand-out among them.
 /// Also gives the number of the first command that cannot.
 fn members_of<'a>(
@@ -218,10 +256,15 @@ fn members_of<'a>(
     map: &SlotMap,
 ) -> (Vec<Member<'a>>, Option<u64>) {
     let (mut members, mut end, mut stop) = (Vec::<Member>::new(), 0, None);
+    let mut queues = OneDecider::default();
     for (number, command) in commands.filter(|(_, it)| !it.is_answered()) {
         let plan = command.plan();
         let is_fit = matches!(command.stage(), Stage::Queued) && is_simple(command);
-        let Some(home) = plan.work.only_shard(map).filter(|_| is_fit) else {
+        let home = match plan.crossing {
+            Some(_) => queue_of(command).map(|it| map.owner(it)),
+            None => plan.work.only_shard(map).filter(|_| is_fit),
+        };
+        let Some(home) = home.filter(|&it| !plan.hands_out() || queues.admit(plan, it)) else {
             stop = Some(number);
             break;
         };
@@ -239,7 +282,10 @@ fn members_of<'a>(
 /// Chooses the guests, and ends the convoy where its members would have to wait too often all the same.
 fn survey(members: &[Member], stop: u64, is_mixed: bool, weights: &BTreeMap<u32, usize>) -> Survey {
     let mut survey = Survey { stop, ..Survey::default() };
-    if members.iter().filter(|it| decider_of(it, members).is_some()).count() < JOBS_MIN {
+    let transactions = members.iter().filter(|it| it.is_transaction()).count();
+    let guests = members.iter().filter(|it| decider_of(it, members).is_some()).count();
+    // Transactions alone overlap as they are.
+    if guests + TRANSACTION_JOBS * transactions < JOBS_MIN || transactions == members.len() {
         return survey;
     }
     let mut uses = uses_of(members, is_mixed);
@@ -251,13 +297,14 @@ fn survey(members: &[Member], stop: u64, is_mixed: bool, weights: &BTreeMap<u32,
         let may_go = |key| uses.get(key).is_some_and(|it| it.decider.is_some() && is_wanted(it));
         keys.first().copied().filter(|_| keys.iter().all(may_go))
     }));
-    if guest_keys.iter().flatten().count() < JOBS_MIN {
+    if guest_keys.iter().flatten().count() + TRANSACTION_JOBS * transactions < JOBS_MIN {
         guest_keys.clear();
     }
     let (mut saves, mut ids, mut slots) =
         (Destinations::default(), SavedIds::default(), BTreeMap::new());
     // As if the members below `head` had been answered during the last wait.
     let (mut head, mut waits, mut jobs_before_wait) = (0, 0, 0);
+    let mut deciders = OneDecider::default();
     for (member, guest_key) in members.iter().zip(guest_keys) {
         let Member { number, plan, .. } = *member;
         let mut shard = member.home;
@@ -278,6 +325,10 @@ fn survey(members: &[Member], stop: u64, is_mixed: bool, weights: &BTreeMap<u32,
             survey.guests.push((number, decider, crossing));
             shard = decider;
         }
+        if !deciders.admit(plan, shard) {
+            survey.stop = number;
+            break;
+        }
         let awaits_save = plan.hands_out()
             && saves.has_any_outside(Some(shard), head)
             && (!is_mixed || ids.are_named(plan, Some(shard), head));
@@ -288,8 +339,10 @@ fn survey(members: &[Member], stop: u64, is_mixed: bool, weights: &BTreeMap<u32,
             }
             (head, waits, jobs_before_wait) = (number, waits + 1, survey.jobs);
         }
-        if plan.hands_out() && survey.guests.last().is_some_and(|it| it.0 >= survey.end) {
-            (survey.jobs, survey.end) = (survey.jobs + 1, number + 1);
+        let has_guest = survey.guests.last().is_some_and(|it| it.0 >= survey.end);
+        if plan.hands_out() && (has_guest || member.is_transaction()) {
+            let jobs = if member.is_transaction() { TRANSACTION_JOBS } else { 1 };
+            (survey.jobs, survey.end) = (survey.jobs + jobs, number + 1);
         }
         if let Some(slot) = slot_of(plan) {
             slots.entry(slot).or_default().note(number, Some(shard));

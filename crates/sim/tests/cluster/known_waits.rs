@@ -188,23 +188,3 @@ fn known_bug_a_read_of_a_stream_is_slow_while_a_consumer_of_several_waits_on_it(
     assert!(one < millis(10), "{one:?}");
     assert!(several < millis(10), "it waits for another key's writes: {several:?}");
 }
-
-/// Neither kind joins the other's bundle or convoy, so each job takes its own commits.
-#[test]
-#[should_panic(expected = "job after job")]
-fn known_bug_a_pipeline_that_mixes_transactions_with_plain_jobs_takes_commits_for_each() {
-    let [plain, wrapped, mixed] = [[false; 2], [true; 2], [true, false]].map(|is_wrapped| {
-        let mut script = Script::new(Plan::new(3, 4));
-        let (queue, producer) = (script.tag(0), script.connect_raw(0));
-        let job = |id: usize| {
-            let job = vec![format!("HSET job:{id} to sea"), format!("RPUSH {queue}jobs job:{id}")];
-            let transaction = [vec!["MULTI".into()], job.clone(), vec!["EXEC".into()]].concat();
-            if is_wrapped[id % 2] { transaction } else { job }
-        };
-        let (commands, began) = (Vec::from_iter((0..60).flat_map(job)), script.now());
-        script.send_raw(producer, &commands);
-        script.hear(producer, commands.len());
-        script.now() - began
-    });
-    assert!(mixed < (plain + wrapped) * 2, "job after job: {mixed:?}, {plain:?}, {wrapped:?}");
-}

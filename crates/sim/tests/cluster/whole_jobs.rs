@@ -57,6 +57,21 @@ const WITH_AN_INDEX: Shape = |n, tags| {
     job
 };
 
+/// A plain job, and one in `MULTI`.
+const WITH_A_TRANSACTION: Shape = |n, [a, ..]| {
+    let commands = vec![format!("APPEND other:{n} {n},"), format!("RPUSH {a}q other:{n}")];
+    let plain = [format!("APPEND job:{n} {n},"), format!("RPUSH {a}q job:{n}")].map(write);
+    plain.into_iter().chain([Ask::Transaction { guard: None, commands }]).collect()
+};
+
+/// The saves of both kinds share a slot.
+const AROUND_A_TRANSACTION: Shape = |n, [a, b, _]| {
+    let mut job = ONE_QUEUE(n, &[a, b, b].map(String::clone));
+    let commands = vec![format!("APPEND {b}other:{n} {n},"), format!("RPUSH {a}r other:{n}")];
+    job.insert(1, Ask::Transaction { guard: None, commands });
+    job
+};
+
 fn jobs(script: &Script, shape: Shape, count: usize) -> Vec<Ask> {
     let tags = [0, 1, 2].map(|shard| script.tag(shard));
     (0..count).flat_map(|n| shape(n + 1000, &tags)).collect()
@@ -143,6 +158,12 @@ fn no_second_hand_out_of_a_job_outlives_its_save() {
     assert_whole(WITH_AN_INDEX, 5);
 }
 
+#[test]
+fn no_push_outlives_a_save_in_a_convoy_with_transactions() {
+    assert_whole(WITH_A_TRANSACTION, 8);
+    assert_whole(AROUND_A_TRANSACTION, 8);
+}
+
 #[cfg(feature = "mutations")]
 #[test]
 #[should_panic(expected = "no holes")]
@@ -174,6 +195,40 @@ fn two_hundred_jobs_take_a_few_commits() {
     let shapes = [ONE_QUEUE, THREE_QUEUES, WITH_READS, UNNAMED_WITH_READS, WITH_A_COUNTER];
     let took = shapes.map(|shape| time_of(shape, 200));
     assert!(took.iter().all(|&it| it < 6 * two_commits), "{took:?}, against {two_commits:?}");
+}
+
+/// One by one they would take over two hundred commits.
+#[test]
+fn a_hundred_plain_jobs_among_as_many_transactions_go_in_a_few_convoys() {
+    let two_commits = time_of(ONE_QUEUE, 1);
+    let took = [WITH_A_TRANSACTION, AROUND_A_TRANSACTION].map(|shape| time_of(shape, 100));
+    assert!(took.iter().all(|&it| it < 15 * two_commits), "{took:?}, against {two_commits:?}");
+}
+
+#[test]
+fn a_pipeline_that_mixes_transactions_with_plain_jobs_takes_a_few_commits() {
+    let [plain, wrapped, mixed] = [[false; 2], [true; 2], [true, false]].map(|is_wrapped| {
+        let mut script = Script::new(Plan::new(3, 4));
+        let (queue, producer) = (script.tag(0), script.connect_raw(0));
+        let job = |id: usize| {
+            let job = vec![format!("HSET job:{id} to sea"), format!("RPUSH {queue}jobs job:{id}")];
+            let transaction = [vec!["MULTI".into()], job.clone(), vec!["EXEC".into()]].concat();
+            if is_wrapped[id % 2] { transaction } else { job }
+        };
+        let (commands, began) = (Vec::from_iter((0..60).flat_map(job)), script.now());
+        script.send_raw(producer, &commands);
+        script.hear(producer, commands.len());
+        script.now() - began
+    });
+    assert!(mixed < (plain + wrapped) * 2, "job after job: {mixed:?}, {plain:?}, {wrapped:?}");
+}
+
+#[test]
+#[should_panic(expected = "calm answer time")]
+fn known_bug_plain_jobs_among_transactions_take_commits_for_each_if_their_queues_are_in_two_shards()
+{
+    let shape: Shape = |n, tags| WITH_A_TRANSACTION(n, &[n % 2, 1, 2].map(|it| tags[it].clone()));
+    time_of(shape, 30);
 }
 
 /// Its push must wait for the shard that has its save, and the next save may not pass that push.
