@@ -269,3 +269,20 @@ fn known_bug_streamed_quorum_reads_of_busy_keys_in_two_shards_take_three_times_a
         panic!("a read is late: {breach}");
     }
 }
+
+/// Seed 74100083. No other shard can run a later write while this one turns the flush away.
+#[test]
+fn writes_share_a_commit_with_the_flush_ahead_of_them_in_a_cluster_of_one_shard() {
+    let mut script = Script::new(Plan::new(1, 4));
+    let client = script.client(0);
+    script.wait(12_000);
+    // The judge tells flushes apart by their spelling.
+    let flush = |name: &str| Ask::Flush { command: name.into(), is_first: true };
+    let pipelines = [vec![flush("FLUSHALL")], vec![flush("flushall"), write("APPEND {0}a 1,")]];
+    let [alone, both] = pipelines.map(|asks| {
+        let calls = script.send(client, asks);
+        script.finish(calls)
+    });
+    assert!(both < alone * 3 / 2, "the pipeline takes {both:?}, and a flush alone {alone:?}");
+    script.end();
+}
