@@ -420,3 +420,25 @@ fn tiny_logs_close_no_lane_under_a_light_load() {
         assert!(script.is_whole(), "a lane has closed");
     }
 }
+
+/// Seed 74100135. The first write has a later one in another shard, so its gateway would rather not send it again.
+#[test]
+fn a_pipeline_is_answered_though_its_replica_must_fetch_a_checkpoint() {
+    waybill_sim::jitter::passes_all(|| {
+        let mut script = Script::new(Plan { retained_bytes: 2048, ..Plan::new(2, 4) });
+        let (stranded, author) = (7, 5);
+        let (client, writer) = (script.client(3), script.client(author));
+        let [here, there] = [1, 0].map(|shard| script.tag(shard));
+        script.wait(3000);
+        script.cut(author, stranded);
+        script.send(writer, vec![write(format!("APPEND {here}b 1{},", "x".repeat(4000)))]);
+        script.wait(60);
+        let asks = [here, there].map(|tag| write(format!("APPEND {tag}a 2,")));
+        let calls = script.send(client, asks.into());
+        script.finish(calls.clone());
+        assert!(script.all_succeeded(calls.clone()), "{}", script.history.describe(calls.start));
+        script.wait(3000);
+        assert!(script.transfers > 0, "the replica did not need a checkpoint");
+        script.end();
+    });
+}
