@@ -197,9 +197,20 @@ fn a_script_reads_the_time_at_once_in_an_idle_shard() {
     let time = slowest(&mut script);
     assert!(time < millis(10), "{time:?}");
 
-    script.send_raw(client, &["READONLY".into()]);
+    // The shards' times stop a little apart, and no connection may see the later one first. So both orders are tried.
+    let lines = [[0, 1], [1, 0]].map(|order| (script.connect_raw(0), order));
+    lines.iter().for_each(|&(line, _)| script.send_raw(line, &["READONLY".into()]));
     script.cut_off(0);
     script.wait(5000);
-    script.take_raw(client);
-    slowest(&mut script);
+    let are_rising = lines.map(|(line, order)| {
+        script.take_raw(line);
+        script.send_raw(line, &order.map(|shard| commands[shard].clone()));
+        script.wait(2000);
+        match &script.take_raw(line)[..] {
+            [(_, Reply::Integer(first)), (_, Reply::Integer(second))] if first <= second => true,
+            [(_, Reply::Integer(_)), (_, Reply::Error(it))] if it.starts_with("TRYAGAIN") => false,
+            replies => panic!("{replies:?}"),
+        }
+    });
+    assert!(are_rising.contains(&true), "the later time is refused behind the earlier one too");
 }
