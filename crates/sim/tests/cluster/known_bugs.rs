@@ -77,3 +77,25 @@ fn known_bug_a_new_connections_pipeline_of_quorum_reads_takes_several_rounds() {
     });
     assert!(many < 2 * one, "the reads take several rounds: {many:?}, against {one:?}");
 }
+
+/// Seed 74000083. In a crowd a node parses only what the next turns can take, and the rest is timed from when it is parsed.
+#[test]
+#[should_panic(expected = "the last error comes")]
+fn known_bug_long_pipelines_in_a_crowd_are_refused_late_once_their_shard_stops() {
+    let mut script = Script::new(Plan::finite(1, 4));
+    let (lines, value) =
+        (Vec::from_iter((0..200).map(|_| script.connect_raw(0))), "x".repeat(1000));
+    for _ in 0..20 {
+        for (number, &line) in lines.iter().enumerate() {
+            let pair = [format!("SET key{number} {value}"), format!("GET key{number}")];
+            script.send_raw(line, &Vec::from_iter(pair.into_iter().cycle().take(20)));
+        }
+        script.wait(100);
+    }
+    (1..4).for_each(|node| script.stall_disk(node, millis(10_000)));
+    let stalled = script.now();
+    script.wait(8000);
+    let replies = Vec::from_iter(lines.iter().flat_map(|&line| script.take_raw(line)));
+    let last = replies.iter().map(|(at, _)| *at).max().unwrap().saturating_sub(stalled);
+    assert!(last < millis(2000), "the last error comes {last:?} after the shard has stopped");
+}
