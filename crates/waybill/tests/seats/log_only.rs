@@ -52,6 +52,30 @@ fn two_regions_may_fail_and_then_the_other_two() {
 }
 
 #[test]
+fn it_takes_part_in_the_restore_of_one_shard_whose_nodes_have_another() {
+    let cluster = TestCluster::start_with(2, |it| {
+        (it.log_only, it.shards_per_node) = (true, 2.try_into().ok())
+    });
+    let queues = [0, 1].map(|shard| lab::local::key_in_shard("jobs", shard, 2));
+    let push = |job| {
+        for queue in &queues {
+            call(&mut cluster.patient("eu-0"), &format!("RPUSH {queue} {job}"));
+        }
+    };
+    push("saved");
+    succeeds(&cluster, "backup --name eu-0 --to whole");
+    push("later");
+    cluster.kill("all").unwrap();
+    for name in super::planning::HOLDERS.into_iter().chain([FIFTH]) {
+        succeeds(&cluster, &format!("restore --name {name} --from whole --shard 0 --replace"));
+    }
+    cluster.start("all").unwrap();
+    let length = |queue: &String| super::planning::await_reply(&cluster, "eu-0", &["LLEN", queue]);
+    assert_eq!(queues.each_ref().map(length), [1, 2].map(Reply::Integer));
+    await_votes(&cluster);
+}
+
+#[test]
 fn it_stores_no_keys_and_comes_back_from_an_empty_disk() {
     let cluster = start();
     fill(&cluster, "eu", 0..10_000);

@@ -51,6 +51,37 @@ fn an_undo_takes_away_a_shard_that_only_the_restore_had_filled() {
 }
 
 #[test]
+fn an_undo_is_refused_once_half_of_the_seats_have_changed_hands_and_names_the_way_back() {
+    let cluster = start(1, 1, NEVER);
+    call(&mut cluster.patient("eu-0"), "RPUSH jobs saved");
+    succeeds(&cluster, "backup --name ap-0 --to whole");
+    call(&mut cluster.patient("eu-0"), "RPUSH jobs later");
+    await_reply(&cluster, "ap-0", &["LLEN", "jobs"]);
+    cluster.kill("all").unwrap();
+    let ids = restore_in_place(&cluster);
+    for name in ["us-east-0", "us-west-0"] {
+        await_health(&cluster);
+        succeeds(&cluster, &format!("drain {name}"));
+    }
+    eventually("ap-0 to know of both", || {
+        let known = node::news::last_in_force(&cluster.config_path(), "ap-0").ok()?.holders();
+        (known.iter().count() == 2).then_some(())
+    });
+    cluster.kill("all").unwrap();
+    let id = &ids[HOLDERS.iter().position(|it| *it == "ap-0").unwrap()];
+    let (code, printed) = waybill(&cluster, &format!("undo-restore --name ap-0 --id {id}"));
+    assert!(code == 1 && printed.contains("--to shard-0.replaced-1"), "{printed}");
+
+    succeeds(&cluster, "undo-restore --name ap-0 --to shard-0.replaced-1");
+    succeeds(&cluster, "recover --name ap-0 --shard 0 --to earlier");
+    for name in ["us-east-spare-0", "us-west-spare-0", "eu-0", "ap-0"] {
+        succeeds(&cluster, &format!("restore --name {name} --from earlier --replace"));
+    }
+    cluster.start("all").unwrap();
+    assert_eq!(await_reply(&cluster, "eu-0", &["LLEN", "jobs"]), Reply::Integer(2));
+}
+
+#[test]
 fn an_undo_is_refused_once_a_shard_of_that_time_has_been_removed() {
     let cluster = start(1, 0, "");
     let operator = Operator::named(&cluster, "own");
