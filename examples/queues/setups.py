@@ -110,6 +110,7 @@ class Trial:
     def fill_shard(self, must_drain: bool = True) -> None:
         """The workers wake to a backlog, and one starts, while another key has all the room. Most must go on."""
         fleet = self.fleet
+        fleet.variables["WRITES_FIRST"] = "1"
         self.start_workers()
         self.signal_workers(signal.SIGSTOP)
         for kind in KINDS * 4:
@@ -126,6 +127,7 @@ class Trial:
         ask(fleet, "DEL", "filler")
         for name in [*fleet.addresses, "newcomer"]:
             fleet.kill("work", name)
+        del fleet.variables["WRITES_FIRST"]
 
     def judge(self, requeued: str | None = None) -> None:
         """Jobs whose pops are in the ledger of the list `requeued` go back, as the library's page says."""

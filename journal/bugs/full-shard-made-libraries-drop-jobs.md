@@ -1,6 +1,6 @@
 # A full shard made queue libraries drop jobs
 
-**Fixed**, in the libraries' set-ups. Found by an independent test of the clients.
+**Fixed** in the libraries' set-ups, but for Celery's chords. Found by an independent test of the clients.
 
 **How it showed.** Another queue filled the shard for 8 s. Huey popped and dropped all 11 of its delayed tasks, and a Celery worker exited with the task that it had popped. Dramatiq left 4 of 12 messages until its worker ended. The ledger was empty.
 
@@ -26,6 +26,9 @@ Sidekiq has gained a file for it. Dramatiq's workers and RQ's scripts always hav
 | A node lets a write pass that follows a pop | The write comes on another connection, which looks like a producer's |
 | A full shard takes as many bytes as have been popped | Producers would take that room first |
 | List every pop of a full shard in the ledger | Each finished job would be listed, and the ledger would stop the drain |
+
+An independent test of this fix found four gaps. Sidekiq's file missed keys in a namespace. Celery dropped tasks under `task_track_started`, and now skips that write. Its chords still may never end: they are counted by several scripts of its result backend. Huey dropped those with a lock or a rate limit, and a chord's callback.
+Dramatiq took an asynchronous actor for a producer, by its thread, and now goes by the process. The trial has Celery's setting and Huey's lock.
 
 **Test.** `scripts/queues setups` now demands that the backlog runs while the shard stays full. BullMQ does that with no set-up. Asynq's delayed tasks wait for room.
 The workers of arq exit. All its jobs ran once in one try, and in another one waited for its claim of five minutes to end, so the trial leaves arq out.

@@ -15,6 +15,8 @@ URL = os.environ["REDIS_URL"]
 # redis-py must wait for a reply for longer than the hold.
 PATIENT_URL = URL.partition("?")[0] + "?socket_timeout=700"
 FOLDER = Path(os.environ["JOB_FOLDER"])
+# Turns on features that write before a job runs, for the trial of a full shard.
+WRITES_FIRST = "WRITES_FIRST" in os.environ
 DELAY_SECONDS = 2
 PRODUCER_THREADS = 25
 

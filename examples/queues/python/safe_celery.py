@@ -12,7 +12,8 @@ import celery  # type: ignore[import-not-found]
 import celery.signals  # type: ignore[import-not-found]
 import kombu.transport.redis as stock  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import ALLOW_OOM, insist, persist
+from celery.backends.redis import RedisBackend  # type: ignore[import-not-found]
+from patient import ALLOW_OOM, insist, is_full, persist
 
 # A second copy of a task comes back within `visibility_timeout`, or when an operator requeues it.
 CLAIM_SECONDS = 24 * 3600
@@ -74,6 +75,19 @@ class Channel(stock.Channel):  # type: ignore[misc]
 
 class Transport(stock.Transport):  # type: ignore[misc]
     Channel = Channel
+
+
+def store_unless_full(backend: Any, task_id: str, result: Any, state: str, *args: Any, **options: Any) -> Any:
+    """With `task_track_started`, Celery's own drops a task whose start it cannot store."""
+    try:
+        return store_result(backend, task_id, result, state, *args, **options)
+    except redis.ResponseError as error:
+        if state != celery.states.STARTED or not is_full(error):
+            raise
+        return result
+
+
+store_result, RedisBackend.store_result = RedisBackend.store_result, store_unless_full
 
 
 class OnceTask(celery.Task):  # type: ignore[misc]

@@ -1,11 +1,11 @@
 """A client under which Dramatiq neither loses nor repeats a message when its node restarts, dies or is full."""
 
-from threading import current_thread
+import threading
 from typing import Any
 from uuid import uuid4
 
 import redis  # type: ignore[import-not-found]
-from dramatiq.worker import ConsumerThread, WorkerThread  # type: ignore[import-not-found]
+from dramatiq.worker import WorkerThread  # type: ignore[import-not-found]
 from patient import ALLOW_OOM, await_room, persist
 
 
@@ -17,7 +17,7 @@ class OnceRedis(redis.Redis):  # type: ignore[misc]
         plain, insistent = super().register_script(source), super().register_script(ALLOW_OOM.encode() + source)
 
         def call(keys: Any = (), args: Any = ()) -> Any:
-            is_worker = isinstance(current_thread(), (ConsumerThread, WorkerThread))
+            is_worker = any(isinstance(it, WorkerThread) for it in threading.enumerate())
             return (plain if "enqueue" in args[:1] and not is_worker else insistent)(keys, args)
 
         return call

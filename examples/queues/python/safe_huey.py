@@ -6,7 +6,7 @@ from typing import Any
 
 import huey  # type: ignore[import-not-found]
 import redis  # type: ignore[import-not-found]
-from patient import insist
+from patient import insist, is_full
 
 # For each second between two rounds of the scheduler. A stopping node waits until about so many have been queued.
 DUE_TASKS_MAX = 400
@@ -18,20 +18,24 @@ return due
 
 
 def put_or_drop_result(put: Any, key: str, value: bytes, is_result: bool = False) -> None:
-    """A task's error is stored before its retry. Results stay until they are read, so they get no overdraft."""
+    """A task's error is stored before its retry. Results pile up, so only a chord's get an overdraft."""
+    if not is_result or key.startswith("chord:"):
+        insist(put, key, value, is_result)
+        return
     try:
         put(key, value, is_result)
-    except redis.OutOfMemoryError as error:
-        if not is_result:
+    except redis.ResponseError as error:
+        if not is_full(error):
             raise
         getLogger(__name__).warning("The result of %s is not stored: %s", key, error)
 
 
 class SafeHuey(huey.RedisHuey):  # type: ignore[misc]
     def create_consumer(self, **options: Any) -> Any:
-        """Huey's own drops a task that it has taken, and then cannot schedule or queue again."""
-        self.storage.enqueue = partial(insist, self.storage.enqueue)
-        self.storage.add_to_schedule = partial(insist, self.storage.add_to_schedule)
+        """Huey's own drops a task that it has taken, and then cannot schedule, lock or queue again."""
+        # The last two are for locks, rate limits and chords.
+        for name in ["enqueue", "add_to_schedule", "put_if_empty", "incr"]:
+            setattr(self.storage, name, partial(insist, getattr(self.storage, name)))
         self.storage.put_data = partial(put_or_drop_result, self.storage.put_data)
         # Huey's own script takes all due tasks, and so can be too costly at every try.
         most = DUE_TASKS_MAX * int(options.get("scheduler_interval", 1))

@@ -15,6 +15,7 @@ app.conf.broker_transport_options = {
     f"{key}_key": f"{key}-{os.environ['REGION']}" for key in ["unacked", "unacked_index", "unacked_mutex"]
 }
 app.conf.broker_transport_options["socket_timeout"] = 700
+app.conf.task_track_started = job.WRITES_FIRST
 
 
 @app.task(name="perform", autoretry_for=[job.FirstAttempt], default_retry_delay=1)

@@ -1,5 +1,7 @@
 """Huey. Work with `huey_consumer with_huey.huey`, and produce by running this file."""
 
+from contextlib import nullcontext
+
 import job
 from safe_huey import SafeHuey
 
@@ -8,7 +10,8 @@ huey = SafeHuey("example", url=job.PATIENT_URL)
 
 @huey.task(retries=1, retry_delay=1)
 def perform(name):
-    return job.perform(name)
+    with huey.lock_task(name) if job.WRITES_FIRST else nullcontext():
+        return job.perform(name)
 
 
 def enqueue(name):

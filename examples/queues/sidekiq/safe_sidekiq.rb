@@ -9,7 +9,8 @@ require "sidekiq"
 module SafeSidekiq
   RUN_ANYWAY = "#!lua flags=allow-oom\nreturn redis.call(ARGV[1], KEYS[1], unpack(ARGV, 2))"
   ADD_DATA = %i[lpush rpush sadd zadd].freeze
-  KEYS_OF_JOBS = /\A(retry|schedule|dead|queues|queue:.*)\z/
+  # A namespace may come first.
+  KEYS_OF_JOBS = /(\A|:)(retry|schedule|dead|queues|queue:.*)\z/
 
   def call(command)
     super
