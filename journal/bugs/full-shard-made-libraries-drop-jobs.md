@@ -35,3 +35,14 @@ The workers of arq exit. All its jobs ran once in one try, and in another one wa
 Backlogs of their own, of about 500 to 700 jobs of 50 kB, were drained by Huey, Dramatiq and Celery. That showed that a worker of Celery could not start on a full shard, for its bindings and a lock. The trial now starts one.
 
 **Cost.** A refused write takes a second try. Jobs that a running job queues use the same room. Dramatiq's producers wait where they got `OOM`. The file for Sidekiq changes its Redis client, and that for the others changes two methods of redis-py.
+
+## What is left
+
+The same test found that the due jobs which Sidekiq and Huey now move on a full shard are also listed as in doubt. Any write that their node refuses meanwhile [may have been their push](../follow-ups.md). Enough of them fill the ledger,
+which stops the schedule until they are dropped. Nothing is lost. None of these was built:
+
+| Option | Why not |
+|---|---|
+| The scheduler's first try is a script | A producer's `OOM` or a heartbeat's raises the same doubt |
+| One script moves the job | It would skip Sidekiq's middleware, and Huey's dating of `expires` |
+| An `OOM` raises only a weak doubt | A scheduler without the set-up does drop those jobs. The full ledger is what stops it, and lists them all |
