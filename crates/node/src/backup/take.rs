@@ -45,7 +45,7 @@ pub fn take(path: &Path, name: &str, to: &Path) -> Result<Backup> {
         let layout = Layout::new(claims);
         let whole = if missed.is_empty() { layout.check_whole() } else { Ok(()) };
         whole.map_err(|problem| anyhow!("{problem}; does the cluster file list every shard?"))?;
-        anyhow::Ok(Backup { date: calendar.date(time), bytes, lacking: layout.missing(), missed })
+        anyhow::Ok(Backup { date: calendar.date(time), bytes, lacking: layout.lacking(), missed })
     };
     write_folder(to, |folder| save(folder).context("cannot back up the cluster"))
 }

@@ -117,6 +117,21 @@ fn unclaimed(rig: &Rig) -> Vec<Bytes> {
 }
 
 #[test]
+fn a_backup_without_the_taker_lacks_the_slots_that_it_may_have_written() {
+    let mut held_though_taken = 0;
+    for saved in saves_of_a_move() {
+        assert!(layout(&saved).lacking().is_empty());
+        let [giver, taker] = [0, 1].map(|it| saved[it].tables.claims());
+        let alone = Layout::new([(SHARDS[0], giver)].into());
+        if taker.owned.contains(SLOT) {
+            assert!(alone.lacking().contains(SLOT));
+            held_though_taken += usize::from(!alone.missing().contains(SLOT));
+        }
+    }
+    assert!(held_though_taken > 0);
+}
+
+#[test]
 fn after_any_step_of_a_move_a_backup_has_each_job_once_in_any_number_of_shards() {
     for (step, saved) in saves_of_a_move().iter().enumerate() {
         let layout = layout(saved);
