@@ -95,7 +95,7 @@ impl History {
                 let traces = Traces { identity: Identity::of(route)?, jobs };
                 self.scan(span, &keys, &traces, &mut found);
                 found.outages = self.inbox().outages.spans.clone();
-                view.inspect(|view| traces.add_waiting(&view.snapshot.keyspace, &keys, &mut found));
+                view.inspect(|view| traces.add_waiting(&view.snapshot, &keys, &mut found));
             }
             Question::Sightings(Trace { route, jobs }) => {
                 let keys = Keys { query, patterns: Vec::new() };
@@ -358,11 +358,18 @@ impl Collector for Traces {
 }
 
 impl Traces {
-    fn add_waiting(&self, keyspace: &Keyspace, keys: &Keys, found: &mut Found) {
+    fn add_waiting(
+        &self,
+        Snapshot { keyspace, tables, .. }: &Snapshot,
+        keys: &Keys,
+        found: &mut Found,
+    ) {
         let slots = keys.slots().intersection(keyspace.owned());
         // A hot queue may have pushed out this shard's records, but none of these keys since it last had any.
-        if slots.is_empty() {
-            let last = found.legacies.iter().map(|it| it.end).fold(found.owned_since, Time::max);
+        // At its last cold start it may have been restored, and have forgotten that it had them.
+        if let Some(started) = tables.timeline().filter(|_| slots.is_empty()) {
+            let own = found.owned_since.max(started);
+            let last = found.legacies.iter().map(|it| it.end).fold(own, Time::max);
             let with_keys = Span { after: 0, through: last.nanos() };
             found.gaps.iter_mut().for_each(|gap| *gap = gap.intersection(with_keys));
             found.gaps.retain(|gap| !gap.is_empty());

@@ -147,3 +147,27 @@ fn the_time_of_an_undone_restore_is_a_gap_that_no_peer_is_lent_and_no_restart_fo
         assert!(rebuilt.wants().iter().map(|it| it.span).eq([Span { after: 5, through: 8 }; 3]));
     }
 }
+
+/// It has no slots and no record up to time 100, and has been running since `started`.
+fn whole_after_of_a_shard_without_slots(started: u64) -> u64 {
+    let config = Config { size: 8 * MIB, log_size: 4 * MIB };
+    let disk = Arc::new(SimulatedDisk::default());
+    let history = History::open_at(disk, config, Time::from_nanos(100)).unwrap();
+    let keyspace = keyspace::Keyspace::new(0..0);
+    let mut state = replica::State::new(0..0, keyspace, Default::default());
+    let cold_start = Some(Time::from_nanos(started));
+    let payload = replica::Payload { cold_start, ..replica::Payload::empty() };
+    state.apply(Time::from_nanos(100), prost::Message::encode_to_vec(&payload).into());
+    let (keyspace, tables) = (state.keyspace.clone(), state.tables.clone());
+    let snapshot = replica::Snapshot { cut: Default::default(), keyspace, tables };
+    let view = View { snapshot, now: Time::from_nanos(100), is_behind: false };
+    let route = cluster::JobRoute { into: vec!["queue".into()], ..Default::default() };
+    let question = Some(Question::Trace(query::Trace { route, jobs: vec![1] }));
+    let found = history.search(&Query { question, ..Query::default() }, Some(&view)).unwrap();
+    found.whole_after().nanos()
+}
+
+#[test]
+fn a_shard_without_a_routes_keys_may_have_had_them_until_its_last_cold_start() {
+    assert_eq!([20, 90].map(whole_after_of_a_shard_without_slots), [20, 90]);
+}
