@@ -39,10 +39,12 @@ Backlogs of their own, of about 500 to 700 jobs of 50 kB, were drained by Huey, 
 ## What is left
 
 The same test found that the due jobs which Sidekiq and Huey now move on a full shard are also listed as in doubt. Any write that their node refuses meanwhile [may have been their push](../follow-ups.md). Enough of them fill the ledger,
-which stops the schedule until they are dropped. Nothing is lost. None of these was built:
+which stops the schedule until they are dropped. Nothing is lost.
+Each refusal also took 250 ms, so a clean stop of the node left 238 of Huey's 400 due tasks unrun, and in the ledger. After an `OOM` the set-ups now write by script for a minute. All 400 then ran, and 99 of Sidekiq's 400 jobs were listed, where its schedule had stopped at 250.
+None of these was built:
 
 | Option | Why not |
 |---|---|
-| The scheduler's first try is a script | A producer's `OOM` or a heartbeat's raises the same doubt |
+| The scheduler's first try is always a script | A producer's `OOM` or a heartbeat's raises the same doubt |
 | One script moves the job | It would skip Sidekiq's middleware, and Huey's dating of `expires` |
 | An `OOM` raises only a weak doubt | A scheduler without the set-up does drop those jobs. The full ledger is what stops it, and lists them all |

@@ -13,6 +13,7 @@ Keeping the file for as long as the restore stands would have listed its jobs ag
 So a node that starts with saved jobs now offers them to every holder. One that has been restored since they were saved puts them in the folder that it has set aside. The node keeps a second file until a majority of each shard has answered.
 
 **Cost.** Such a start asks every holder once. After an undo several nodes report the same jobs, which a ledger lists once.
+An independent test found the exception: the ledger of a shard that was not restored, once it has settled 65,536 later entries, lists such a job again. A node does not know which slots its set-aside folders have.
 
 **Limits.** A node that loses its disk before it has run again takes the jobs with it, restored or not. It was cut off when its workers died, so nothing else ever knew that they were unread. The other disks are just what they would be had the workers read them.
 

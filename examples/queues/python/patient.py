@@ -16,6 +16,9 @@ ALLOW_OOM = "#!lua flags=allow-oom\n"
 RUN_ANYWAY = ALLOW_OOM + "return redis.call(ARGV[1], KEYS[1], unpack(ARGV, 2))"
 ADD_DATA = set("SET SETEX INCRBY HSET HSETNX HINCRBY HINCRBYFLOAT LPUSH RPUSH SADD ZADD XADD".split())
 is_overdrawing = ContextVar("is_overdrawing", default=False)
+# An `OOM` takes time, and puts a scheduler's jobs in doubt. So `insist` tries no plain write for this long after one.
+FULL_SECONDS = 60
+full_until = 0.0
 
 
 def persist(request: Callable[[], Reply]) -> Reply:
@@ -54,11 +57,14 @@ def await_room(request: Callable[..., Reply], *args: Any, **options: Any) -> Rep
 
 def insist(request: Callable[..., Reply], *args: Any, **options: Any) -> Reply:
     """Makes a worker's write even if its shard is full, since only workers can drain that."""
-    try:
-        return request(*args, **options)
-    except redis.ResponseError as error:
-        if not is_full(error):
-            raise
+    global full_until
+    if time.monotonic() > full_until:
+        try:
+            return request(*args, **options)
+        except redis.ResponseError as error:
+            if not is_full(error):
+                raise
+            full_until = time.monotonic() + FULL_SECONDS
     with overdraft():
         return await_room(request, *args, **options)
 

@@ -12,6 +12,18 @@ module SafeSidekiq
   # A namespace may come first.
   KEYS_OF_JOBS = /(\A|:)(retry|schedule|dead|queues|queue:.*)\z/
 
+  # An OOM takes time, and puts the scheduler's jobs in doubt. So jobs are written by script for this long after one.
+  FULL_SECONDS = 60
+
+  class << self
+    attr_accessor :full_until
+
+    def now = Process.clock_gettime(Process::CLOCK_MONOTONIC)
+  end
+  self.full_until = 0
+
+  def write(command) = super(SafeSidekiq.now < SafeSidekiq.full_until ? as_script(command) : command)
+
   def call(command)
     super
   rescue Redis::CommandError => error
@@ -47,6 +59,7 @@ module SafeSidekiq
       refused = replies.each_index.select { full?(replies[_1]) }
       break if refused.empty?
 
+      SafeSidekiq.full_until = SafeSidekiq.now + FULL_SECONDS
       sleep 1 if tries.positive?
       refused = replies.each_index.to_a if commands.first == [:multi]
       process(refused.map { as_script(commands[_1]) }) { refused.each { replies[_1] = read } }
