@@ -104,8 +104,6 @@ pub struct Balance {
     /// The jobs that are taken in a period, on average, and when a take was last committed.
     jobs: f64,
     taken_at: Duration,
-    /// As of the last period with takes.
-    polls_in_vain: bool,
     /// Commits take so long that a pledge would lapse before its decision.
     is_too_slow_for_bundles: bool,
 }
@@ -132,9 +130,9 @@ impl Balance {
         self.polls.is_enough()
     }
 
-    /// Whether polls find nothing, or would if they had credit.
+    /// Whether polls need credit.
     pub fn lacks_jobs(&self) -> bool {
-        self.polls_in_vain || self.polls.for_job.is_some()
+        self.polls.for_job.is_some()
     }
 
     /// How many pushes each of so many connections may send at a time. Absent if there is no limit.
@@ -200,7 +198,6 @@ impl Balance {
             (self.jobs, self.taken_at) = (self.jobs.midpoint(counts.jobs.into()), now);
             self.review_credits(&counts);
         }
-        self.polls_in_vain &= now <= self.taken_at + PAUSE_MAX;
         if !self.is_overloaded(now) || now > self.taken_at + PAUSE_MAX {
             (self.pushes.for_job, self.polls.for_job) = (None, None);
         }
@@ -221,7 +218,6 @@ impl Balance {
         self.pushes.for_job = self.pushes.for_job.or(is_beside_jobs(counts.pushes, PUSHES_FOR_JOB));
         let in_vain = counts.takes.saturating_sub(counts.lucky + counts.parked);
         let lacks_jobs = in_vain > counts.takes / 16;
-        self.polls_in_vain = lacks_jobs;
         self.pushes
             .for_job
             .take_if(|_| counts.lucky * 2 <= counts.takes || lacks_jobs || !is_light);
