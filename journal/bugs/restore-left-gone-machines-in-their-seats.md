@@ -8,7 +8,8 @@ Banning the former holders changed nothing.
 **Cause.** Only the data folders knew who held the seats. The backup named machines that no longer existed, and nothing could give their seats away before the shard served.
 
 **Fix.** `plan-restore` gives the seat of a banned machine to a free one of its region: the machine of the seat's table, or else a spare from `known-addresses` or the file. `restore` tells a spare's operator so.
-Such a plan can issue a generation that was issued before, so a node that knows a rival of that generation which outranks the plan's now refuses the plan, as it does for a later one.
+Such a plan can issue a generation that was issued before, so a node that knows another holder of that generation refuses the plan, as it does for a later one.
+At first it refused only if its own holder's name sorted later. An independent test then had a plan unseat four live holders, which deleted their data with no undo.
 
 | Not built | Why |
 |---|---|

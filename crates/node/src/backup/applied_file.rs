@@ -220,12 +220,12 @@ impl<'a> RestoredNews<'a> {
             bail!("{name} cannot take up the plan's cluster file: {why}. {advice}");
         }
         for seat in present.node_ids().filter(|&it| !planned.nodes[it].is_removed()) {
-            // A plan that replaces a banned machine may issue a generation for the second time.
-            let is_outranked = (news.holders.get(seat).zip(plan.holders.get(seat))).is_some_and(
-                |(known, planned)| known > planned && known.node.name != planned.node.name,
-            );
+            // A plan that replaces a banned machine may issue a generation for the second time. Whichever holder then
+            // lost the seat would delete its data, with no undo.
+            let has_rival = plan.holders.get(seat).is_some_and(|it| is_rival(&news, it))
+                && planned.check_not_banned(present.holder_name(seat)).is_ok();
             ensure!(
-                present.nodes[seat].generation <= planned.nodes[seat].generation && !is_outranked,
+                present.nodes[seat].generation <= planned.nodes[seat].generation && !has_rival,
                 "the plan does not know that {} has taken the seat of {}. {advice}",
                 present.holder_name(seat),
                 present.nodes[seat].name
@@ -273,6 +273,12 @@ impl<'a> RestoredNews<'a> {
     pub(super) fn save_with(&self, changes: &mut Changes) -> Result<()> {
         self.own.save_news_with(changes, self.name, &self.news)
     }
+}
+
+/// Whether the news has another machine in that seat, with the same generation.
+pub(super) fn is_rival(news: &News, holder: &Holder) -> bool {
+    let known = news.holders.get(holder.seat());
+    known.is_some_and(|it| it.generation == holder.generation && it.node.name != holder.node.name)
 }
 
 /// The source's `holders` of each of this machine's shards in which all seats have changed hands. The machine must yield

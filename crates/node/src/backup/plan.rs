@@ -14,7 +14,7 @@ use order::Time;
 use prost::Message;
 use toml_edit::{DocumentMut, value};
 
-use super::applied_file::{AppliedFile, Choice, Scope};
+use super::applied_file::{AppliedFile, Choice, Scope, is_rival};
 use super::{Saved, Source, setting};
 use crate::news::OwnFile;
 use crate::transfer::message;
@@ -85,6 +85,9 @@ impl Plan {
         }
         config.seat(&choice.news.holders);
         for holder in setting::holders(source, &config.cluster)?.iter() {
+            if is_rival(&choice.news, holder) {
+                continue;
+            }
             // A spare that joined with a token is in no file, so only its cluster's nodes can show whose it is.
             let listed = choice.config.listed(&holder.node.name);
             if choice.is_same_fleet || listed.is_some_and(|it| it.0.peer == holder.node.peer) {

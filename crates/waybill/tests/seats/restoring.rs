@@ -184,10 +184,16 @@ fn a_plan_gives_a_banned_machines_seat_to_no_rival_of_its_known_successor() {
         let [from, to] = ["whole", to].map(|it| cluster.dir().join(it).display().to_string());
         format!("plan-restore --from {from} --archive none --to {to}")
     };
-    operator.runs(&plan("blind"), 0, "eu-spare-0 has the seat of eu-0");
     let restore = "restore --name eu-spare-1 --from whole --replace --plan";
-    let (code, said) = waybill(&cluster, &format!("{restore} blind"));
-    assert!(code == 1 && said.contains("eu-spare-1 has taken the seat of eu-0"), "{said}");
+    // The rivals' names sort before and after the successor's.
+    for rival in ["eu-spare-0", "eu-spare-2"] {
+        if rival == "eu-spare-2" {
+            operator.runs(&format!("invite --host 127.0.0.9 --region eu --name {rival}"), 0, "");
+        }
+        operator.runs(&plan(&format!("{rival}.plan")), 0, &format!("{rival} has the seat of eu-0"));
+        let (code, said) = waybill(&cluster, &format!("{restore} {rival}.plan"));
+        assert!(code == 1 && said.contains("eu-spare-1 has taken the seat of eu-0"), "{said}");
+    }
     operator.runs(&(plan("told") + " --name eu-spare-1"), 0, "eu-spare-1 has the seat of eu-0");
     succeeds(&cluster, &format!("{restore} told"));
 }
