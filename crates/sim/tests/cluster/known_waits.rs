@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use waybill_sim::system::history::ConnectionId;
-use waybill_sim::system::{Crash, Feature, Features, Plan};
+use waybill_sim::system::{Capacity, Crash, Feature, Features, Plan, Side};
 
+use super::scene::Scene;
 use super::script::{Script, millis, raw};
 
 /// Less than any round trip between regions.
@@ -45,6 +46,29 @@ fn known_bug_a_late_write_with_a_short_ttl_holds_up_its_shards_pops() {
     });
     assert!(long < millis(500), "{long:?}");
     assert!(short < millis(500), "pops wait for the end of another key: {short:?}");
+}
+
+/// The replica applies all that it has missed, though a copy of the short queue would be far quicker.
+#[test]
+#[should_panic(expected = "it is still behind")]
+fn known_bug_a_hot_replica_with_little_cpu_to_spare_is_slow_to_return() {
+    let [ample, scarce] = [8.0, 1.2].map(|times_its_need| {
+        let mut scene = Scene::new(Plan::finite(1, 4));
+        scene.add_queue(0, 100.0);
+        scene.run(1000);
+        scene.crash(3, Crash::Kill);
+        let before = scene.cpu_time(2, Side::Replicas);
+        scene.run(12_000);
+        let need = (scene.cpu_time(2, Side::Replicas) - before).div_duration_f64(millis(12_000));
+        scene.start(3);
+        scene.set_capacity(3, Capacity { replica_cores: times_its_need * need, ..Capacity::VM });
+        (0..16).any(|_| {
+            scene.run(500);
+            scene.is_whole()
+        })
+    });
+    assert!(ample);
+    assert!(scarce, "it is still behind");
 }
 
 /// These are the commands by which valkey-go fills its cache in each mode.

@@ -224,6 +224,25 @@ fn an_enqueue_for_which_no_worker_waits_takes_two_commits() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for the job's hash")]
+fn known_bug_a_read_only_script_on_a_queues_tag_fails_while_a_job_is_in_doubt() {
+    let [writing, reading] = ["EVAL", "EVAL_RO"].map(|command| {
+        let mut scene = Scene::new(Enqueue::Pipeline);
+        let other = format!("{}count", scene.script.tag(0));
+        let script = format!("{command} return(redis.call('get',KEYS[1])) 1 {other}");
+        assert_eq!(scene.ask(script.clone()), "2");
+        scene.await_job();
+        scene.stall(1, 60_000);
+        let enqueue = scene.enqueue(Enqueue::Pipeline, 1);
+        scene.script.send_raw(scene.producer, &enqueue);
+        scene.script.wait(1000);
+        scene.ask(script)
+    });
+    assert_eq!(writing, "2");
+    assert_eq!(reading, "2", "it waits for the job's hash");
+}
+
+#[test]
 fn a_waiting_worker_gets_a_job_that_was_saved_in_another_database() {
     let mut scene = Scene::new(Enqueue::Pipeline);
     for database in 1..16 {
