@@ -20,21 +20,68 @@ Independent tests of 0.2.1 had left 106 scripts, each for a bug or for what a fi
 Another 15 scripts pair jobs in one commit, or several gateways, with the other features. All held, and the nine for jobs held with three gateways in each node too.
 Four of those for gateways at first saw only one, since their flood ended each batch with `PING`, and such a connection is never lent. They held with a read in its place.
 
-A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole. No default seeds beyond those of the tests have run on it.
+A loaded cluster of 0.2.1 rolled to that build and back, with every job accounted for. Its folders, backups and archives opened whole.
 
 Seed 7420004, with `--only --whole-jobs --weather calm`, gave a `FLUSHALL` an `UNKNOWN` on `9ebec88d`, and passes on `c9ae3623`. [A write had passed it](bugs/write-passed-a-flush.md).
 
 ## Default seeds before release 0.3.0
 
-On `90fc345c` a sweep from 73000000 was stopped after about 140 seeds, which took 80 minutes of CPU. Four failed, with no loss or wrong value. None is traced to its end, and none has a test.
+The goal was 2,000 new seeds. On a busy machine 1,091 ended, and 16 failed. No judge reported a lost or repeated job, a wrong value or a crash. One found lives that ended early, in a case that the promises assume away.
+None of these builds is the release's. A seed took 19 s of CPU on average. About 20 were stopped with no verdict as the sweeps ended, and those are mostly large ones.
+
+| Build | From | Seeds | Failed |
+|---|---|---|---|
+| `904fae48` | 74000000 and 74100000 | 655 | 9 |
+| `30f4582c` with `6a735a39` | 74200000 and 74300000 | 226 | 2 |
+| `aa27498d` with the five commits up to `540d05d3` | 74400000 and 74500000 | 210 | 5 |
+
+These were dealt with.
+
+| Seed | Cause |
+|---|---|
+| 74100135 | [A replica that needed a checkpoint kept its gateways](bugs/stranded-replica-took-writes.md) |
+| 74100187 | [The memory of a slow commit refused a pop](bugs/old-slow-commit-refused-a-pop.md) |
+| 74100083 | [Writes waited for a flush in a cluster of one shard](bugs/write-passed-a-flush.md#in-a-cluster-of-one-shard) |
+| 74500032 | `425a3519` gave a write that had been sent more time for each commit of an overloaded shard, so its `UNKNOWN` came after 2.4 s. That wait has been taken back. The seed was not replayed since |
+
+These are open.
+
+| Seeds | What happened | Test |
+|---|---|---|
+| 74000083 | An error came 3 s after the connection's last success. By reading, a node in a crowd parses only what the next turns can take, and times the rest from when it is parsed. So each portion waits 1.4 s for a shard that has stopped | `known_bug_long_pipelines_in_a_crowd…` |
+| 74100255; 73000080 on `90fc345c` | A `TRYAGAIN` came 0.5 ms after its 1.5 s. While a node is behind with a socket, an error may wait 50 ms past its deadline, or past the error before it. Two did so in turn. That wait keeps holes out of pipelines, so it was left alone | None. Two scenes did not show it |
+| 74000027, 74000151 | A streamed read across shards was 5 and 17 ms late. Only the reads that have been answered are repeated together, so those behind them take a third round. In the first, a flush had dropped the old versions. In the second, the shards were 100 ms away | `known_bug_streamed_quorum_reads…` has the same symptom |
+| 74200109 | With no fault, a pipelined pop got `TRYAGAIN`. Its shard kept crossing its limit of memory, and gave a `WB.ONCE` an `OOM`. The next write was left out for that, and with it all behind it. Later writes had run in another shard, so the pop could not come again | None. Three scenes did not show it |
+| 74100250 | A drain never began, since another seat of its shard was changing. That one's node also hosts an added shard that had never started. We infer that it kept the first shard's turn while it waited for the second's. Meanwhile lanes of shard 0 were sealed as silent every few seconds, with no fault, and we did not find why | None |
+| 74300016 | A pipeline of 60 writes, many in scripts, took 4 s after a storm. It seems to have taken [a commit for each script](../docs/reference/clients.md#jobs-in-a-pipeline) behind a save in another shard. The judge of service allows for no such wait | None |
+| 74500033 | Lives ended 17 s early. All wall clocks were set 20 s ahead while the shard had no majority of working disks, and it then lost power. [The promises assume that away](../docs/promises.md#assumptions). The judge goes by the clocks that replicas have read, and not by those that they have saved | None |
+| 74000249 | An `UNKNOWN` came 66 ms late, on a connection that had just been stalled. Its time began 165 ms after it was sent, and we did not find why | None |
+| 74400057 | After all nodes had restarted, a write was answered 2.6 s after the lanes had opened. Nodes had only 8 KiB for commands. Not traced | None |
+| 74500072 | An `UNKNOWN` came after 3.9 s. Not traced. It looks like 74500032 | None |
+| 74500078 | A command for cache keys in several shards got `TRYAGAIN` for held keys. Not traced | None |
+
+An earlier sweep of about 140 seeds on `90fc345c` had four failures. They were replayed there. All four pass on `904fae48`, where they take other courses.
 
 | Seed | What happened |
 |---|---|
-| 73000029 | An `XADD` got `TRYAGAIN` with no fault, since later commands of its pipeline had taken effect |
-| 73000080 | A `TRYAGAIN` came 0.6 ms after its 1.5 s |
-| 73000133 | A transaction was 3 ms slower than a calm cluster allows |
-| 73000134 | An `MSET` across shards took 1.7 s |
-| 13, with `--only --leases --large-values --streamed-reads --packets --notifications` | An answer was 1 ms slower than a calm cluster allows, on a build with [credit](credit.md). It passes on `90fc345c` |
+| 73000029 | An `XADD` got `TRYAGAIN` in a rolling restart. One of three replicas was starting, and the second took the third for silent. That one was answering its gateways, and had overlapping reservations from regions 150 ms away. Those probably kept its promises still |
+| 73000080 | See above |
+| 73000133 | A transaction with a push was 3 ms late. It rightly waited for a save in another shard, and then left only 35 ms after that one's answer. We did not find why |
+| 73000134 | An `MSET` across shards took 1.7 s. It came again nine times among rivals at held keys, for which 10 s are promised |
+| 13, with `--only --leases --large-values --streamed-reads --packets --notifications` | An answer was 1 ms slower than a calm cluster allows, on a build with [credit](credit.md). It passes on `90fc345c`, and on the third build above |
+
+Stormy seed 48 passes on that third build. Stormy seed 41 draws 21 features in five regions, and was stopped after over five minutes of CPU. Whether it ends is not known.
+
+### Scenes under other jitters
+
+Of the 186 scenes that were new between `404e9df3` and `904fae48`, 64 ran with all 16 jitters, one with ten, one with two and 60 with jitter 1 alone. The other 60 did not run.
+The 64 include 14 of the 17 that are newer than `90fc345c`. The other three are of `healing`, and one run of those takes 90 s.
+
+| Scene | Jitters | Cause |
+|---|---|---|
+| `a_script_reads_the_time_at_once_in_an_idle_shard` | 5 of 16 | The test was wrong. In a cut-off region two shards' times stop a millisecond apart, so one order of two stale scripts is rightly refused. It now tries both orders, and passes all 16 |
+| `no_take_outlives_the_booking_ahead_of_it` | 8 | The booking got `TRYAGAIN`, where the test expects `UNKNOWN`. Not traced, and unchanged |
+| `brief_maps_keep_one_owner…` | 1, the only one tried | A `KEYS` at a node 100 ms from most shards got `TRYAGAIN`. Each try takes two rounds, a hand-over voided the first try, and a paused replica cost the second a third round. Unchanged |
 
 Two scenes of `admission` pass only by their dice. On `1a4acf09`, `loaders_in_every_region_keep_their_pace_where_syncs_are_slow` failed 2 of 16 jitters, with 60 writes a second in its slowest region.
 `loaders_that_begin_together_at_every_gateway_are_slowed_and_not_refused` failed 1 of 6, with refusals and `UNKNOWN`s. Both also failed without jitter on `53bc7c9e`. Neither is traced, and `90fc345c` was not run under jitters.
@@ -67,7 +114,7 @@ These are open.
 |---|---|---|
 | 61000124, 172, 400, 420, 424, 559; 62000146, 147, 154, 170, 172, 513, 540, 681, 776, 908; 63000128, 408, 532 | [A write at held keys was answered late under faults](bugs/writes-at-held-keys-are-late-under-faults.md). They are grouped by their symptom, and most were not traced singly | `known_bug_a_write_at_held_keys…` |
 | 61000142; 62000196, 626, 873 | A retried `WB.ONCE` got a final error, after [a jump in the clock of a node that had yet to hear the time](bugs/new-jump-ends-a-hold.md). We first blamed the moment at which a retry's age is taken, and a cure for that changed nothing | `known_bug_a_jump_before_a_new_node…` |
-| 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. Why none knocks is not known | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
+| 62000163 | All five replicas of a shard were suspended again and again, and no lane opened for 7 s after the heal. In the test's scene no lane is closed at all. The replicas have no upper bound on the time for 3.4 s, probably while the votes of their moved clocks cover both times | `known_bug_a_shard_whose_replicas_were_all_suspended…` |
 | 63000100 | A `WATCH` of a contended key got `TRYAGAIN` amid polite restarts. Not traced | None |
 | 63000568 | A held `WB.ONCE` was answered 15 s after a storm had ended. Not traced | None |
 | 62000005 | A long script ran out of time after long requests had had their share, as [the limits](../docs/reference/limits.md#work) allow. Its error said that the shard has no majority, which [is fixed](bugs/long-script-was-told-of-no-majority.md) | `long_scripts_that_wait…` |
