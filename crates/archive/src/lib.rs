@@ -39,7 +39,7 @@ mod store;
 use cluster::{Config, NodeId, ShardId};
 
 pub use self::store::{MemoryStore, Store};
-pub use archiver::{Archiver, Status};
+pub use archiver::{Archiver, CHECKS_EVERY, Status};
 pub use backlog::{Backlog, discard_spool, spooled_log};
 pub use catalog::{Catalog, Listed, Span};
 pub use identity::{Identity, Signer};

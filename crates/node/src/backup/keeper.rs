@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use archive::{PastRestore, Signer};
+use archive::{CHECKS_EVERY, Machines, PastRestore, Signer};
 use bucket::Access;
 use cluster::{EditionRank, Holder, NodeId};
 use monitor::stores::StoreView;
@@ -26,6 +26,8 @@ struct Keeper {
     restore: Option<PastRestore>,
     /// What it has last put in the archive.
     archived: Option<(Access, Option<EditionRank>, Option<Holder>, Admission)>,
+    /// When it last looked whether that is still there.
+    checked: Instant,
 }
 
 /// From now on the node reports which store it sees. Each file that is applied goes to the archive, and so do the
@@ -39,8 +41,14 @@ pub(crate) fn watch_store(
     let (ring, bell) = mpsc::sync_channel(1);
     desk.watch(move || _ = ring.try_send(()));
     let restore = super::note::past_restore(folder);
-    let mut keeper =
-        Keeper { desk, seat, data: folder.files.path().into(), restore, archived: None };
+    let mut keeper = Keeper {
+        desk,
+        seat,
+        data: folder.files.path().into(),
+        restore,
+        archived: None,
+        checked: Instant::now(),
+    };
     let run = move || {
         // Until then its store may be one that the restored cluster must not touch.
         while restoration::is_store_unsettled(&keeper.data) {
@@ -96,10 +104,27 @@ impl Keeper {
         let Some(access) = Access::of(&config.backup) else { return admission.note_storeless() };
         let Some(signer) = self.signer(&config) else { return Ok(()) };
         let wanted = Some((access.clone(), news.file_rank(), own.cloned(), admission.clone()));
+        let is_of_first_shard =
+            config.shard_ids().next().is_some_and(|it| config.lane_of(it, self.seat).is_some());
+        // A store may have been emptied. The first shard's holders look after what is common to all.
+        if wanted == self.archived
+            && (is_of_first_shard || own.is_some())
+            && self.checked.elapsed() >= CHECKS_EVERY
+        {
+            self.checked = Instant::now();
+            let (store, _) = share::open(&access, &signer, Duration::ZERO)?;
+            let file = news.file.as_ref().filter(|_| is_of_first_shard);
+            let has_machines = !is_of_first_shard
+                || Machines::read(&store, &config.cluster).map_err(anyhow::Error::msg)?
+                    != Machines::default();
+            if !has_machines || !setting::has(&store.0, &config.cluster, file, own)? {
+                self.archived = None;
+            }
+        }
         if wanted != self.archived {
             let (store, _) = share::open(&access, &signer, Duration::ZERO)?;
             admission.check(&store)?;
-            if config.shard_ids().next().is_some_and(|it| config.lane_of(it, self.seat).is_some()) {
+            if is_of_first_shard {
                 admission.record_machines(&store)?;
             }
             setting::put(&store.0, &config.cluster, &news, own)?;

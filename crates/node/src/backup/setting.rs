@@ -73,9 +73,31 @@ pub(super) fn check_has_applied(source: &Source, cluster: &str, known: u32) -> R
 /// Puts the applied file and this machine's appointment in the archive.
 pub(super) fn put(bucket: &Bucket, cluster: &str, news: &News, own: Option<&Holder>) -> Result<()> {
     let file = news.file.iter().map(|it| (applied_file::object_name(it), encode(it)));
-    let holder = own.map(|it| (format!("{HOLDERS}/{}", it.node.name), encode(it)));
+    let holder = own.map(|it| (holder_object(it), encode(it)));
     file.chain(holder)
         .try_for_each(|(name, bytes)| bucket.put(&format!("{cluster}/{name}"), bytes.into()))
+}
+
+/// Whether the archive still has all that [`put`] would put there.
+pub(super) fn has(
+    bucket: &Bucket,
+    cluster: &str,
+    file: Option<&Edition>,
+    own: Option<&Holder>,
+) -> Result<bool> {
+    let file = file.map(|it| (applied_file::NAME, applied_file::object_name(it)));
+    let holder = own.map(|it| (HOLDERS, holder_object(it)));
+    for (folder, name) in file.into_iter().chain(holder) {
+        let name = format!("{cluster}/{name}");
+        if !bucket.list(&format!("{cluster}/{folder}"))?.iter().any(|it| it.0 == name) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn holder_object(holder: &Holder) -> String {
+    format!("{HOLDERS}/{}", holder.node.name)
 }
 
 /// The seat that the source says this machine was given. With every node stopped, nothing else can tell one that has lost

@@ -128,6 +128,25 @@ fn a_plan_gives_the_archive_to_other_machines_only_once_the_original_has_stopped
     await_archive(&next, store.path());
 }
 
+#[test]
+fn an_archive_that_has_lost_the_applied_file_the_holders_and_the_machines_gets_them_again() {
+    let store = tempfile::tempdir().unwrap();
+    let real = archiving(1, 1, store.path());
+    Operator::named(&real, "own").set("limits.max_clients = 77").runs("apply", 0, "Revision 2");
+    succeeds(&real, "drain eu-0");
+    let own = store.path().join(config(&real).cluster);
+    let folders = ["applied", "holders", "machines"].map(|it| own.join(it));
+    let await_all = || {
+        let has_object = |it: &PathBuf| it.read_dir().is_ok_and(|mut it| it.next().is_some());
+        eventually("its objects", || folders.iter().all(has_object).then_some(()));
+    };
+    await_all();
+    for folder in &folders {
+        fs::rename(folder, folder.with_extension("gone")).unwrap();
+    }
+    await_all();
+}
+
 /// `stat` fails on a link to itself, even for root.
 #[test]
 fn an_archive_that_cannot_be_read_is_not_taken_for_an_unused_one() {
