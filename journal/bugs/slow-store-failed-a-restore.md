@@ -6,8 +6,10 @@
 
 **Cause.** The S3 library gives a whole request 30 s. A restore fetches six parts of 8 MiB side by side, so each node needed 0.6 MB a second to end them in three tries. Uploads had the same limit, and all shards write their snapshots on the hour.
 
-**Fix.** A request now fails after 30 s of silence. The library cannot see an upload's progress, so one of over 256 KiB gets 15 minutes, which is 9 kB a second for a part. The kernel still ends it once its bytes have stood still for 30 s.
+**Fix.** A request now fails after 30 s of silence. The library cannot see an upload's progress, so one of over 256 KiB is begun again with twice the time, up to 8 minutes. That is 17 kB a second for a part.
 
-**Cost.** A store that takes a large upload and never answers is noticed after 15 minutes, and not 90 s. Meanwhile the next region takes over the log, and `status` finds the archive late.
+**Wrong guess.** Such an upload first got 15 minutes at once, since the next region would take over from one that hung. An independent test of that fix had a balancer swallow requests for 25 s. All four regions hung in turn, and nothing was archived for minutes.
 
-**Tests.** `a_transfer_may_outlast_the_silence_that_is_allowed` and `a_store_that_stays_silent_fails_the_request`, in `bucket`.
+**Cost.** On a link that needs over 30 s for a part, the tries that are cut short can double its time. A store that takes large uploads and never answers is reported after 15 minutes, and not 90 s. `status` finds the archive late meanwhile.
+
+**Tests.** In `bucket`, `a_download_may_outlast_the_silence_that_is_allowed` and the three after it.

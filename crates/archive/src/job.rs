@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cluster::ShardId;
 use order::Time;
 use replica::tape::{Still, last_multiple};
 
@@ -119,15 +120,32 @@ fn write_log(
     };
     let bytes = folder.put(span.log(settings.shard), object)?;
     let log = vec![Stretch { after: span.from, through: span.to }];
-    let timeline = name::timeline_within(folder.path, settings.shard, span.context.timeline);
     // A listing that fails shows nothing, and the log has arrived all the same.
-    let listed = checks.then(|| folder.store.folders(&timeline).ok()).flatten();
-    Ok(Written {
-        bytes,
-        progress: Progress { log, ..Progress::default() },
-        lacks_snapshot: listed.is_some_and(|it| !it.iter().any(|it| name::is_of_full_snapshot(it))),
-        ..Written::default()
-    })
+    let lacks_snapshot =
+        checks && has_full_snapshot(folder, settings.shard, span.context.timeline) == Ok(false);
+    let progress = Progress { log, ..Progress::default() };
+    Ok(Written { bytes, progress, lacks_snapshot, ..Written::default() })
+}
+
+/// Whether this timeline has one with its manifest and all its parts. That mostly takes two listings of a page.
+fn has_full_snapshot(
+    folder: Folder,
+    shard: ShardId,
+    timeline: Time,
+) -> std::result::Result<bool, String> {
+    let timeline = name::timeline_within(folder.path, shard, timeline);
+    for full in
+        folder.store.folders(&timeline)?.iter().rev().filter(|it| name::is_of_full_snapshot(it))
+    {
+        let listed = folder.store.list(&format!("{timeline}/{full}"))?;
+        let objects =
+            Vec::from_iter(listed.iter().filter_map(|it| Some(Name::parse(&it.0)?.1.object)));
+        let is_last = |it: &Object| matches!(*it, Object::Manifest { parts, .. } if objects.len() > parts as usize);
+        if objects.iter().any(is_last) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn write_bequest(

@@ -21,6 +21,7 @@ use object_store::{
     ClientConfigKey, ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
 };
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
 
 use keys::Keys;
 
@@ -30,10 +31,10 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
 /// A request fails if the store is silent for this long. So a slow link only delays a download.
 const SILENCE: Duration = Duration::from_secs(30);
-/// A store is also silent while an upload is on its way. So one of over this many bytes may take [`LARGE_UPLOAD`] times as
-/// long. The kernel still ends it if its bytes stop moving.
+/// A store is also silent while an upload is on its way. So one of over this many bytes is begun again with twice the time,
+/// until it has [`LARGE_UPLOAD`] times as long as at first.
 const SMALL_BYTES: usize = 256 << 10;
-const LARGE_UPLOAD: u32 = 30;
+const LARGE_UPLOAD: u32 = 16;
 /// How many folders [`Bucket::list_all`] lists at once.
 const LISTINGS_AT_ONCE: usize = 16;
 
@@ -93,6 +94,7 @@ impl Access {
         Ok(Bucket {
             store,
             for_large,
+            silence,
             runtime,
             root,
             landmark: None,
@@ -177,6 +179,7 @@ pub struct Bucket {
     store: Box<dyn ObjectStore>,
     /// The same store, with the time that a large upload may take.
     for_large: Box<dyn ObjectStore>,
+    silence: Duration,
     runtime: Runtime,
     /// Present if the store is a folder.
     root: Option<std::path::PathBuf>,
@@ -196,8 +199,20 @@ impl Bucket {
     pub fn put(&self, name: &str, contents: Bytes) -> Result<()> {
         self.landmark.as_ref().map_or(Ok(()), check_mounted)?;
         let path = Path::parse(name)?;
-        let store = if contents.len() > SMALL_BYTES { &self.for_large } else { &self.store };
-        self.run(async || store.put(&path, contents.clone().into()).await).map(drop)
+        self.run(async || {
+            let put = || contents.clone().into();
+            if contents.len() <= SMALL_BYTES || self.root.is_some() {
+                return self.store.put(&path, put()).await;
+            }
+            for doublings in 0..LARGE_UPLOAD.ilog2() {
+                let limit = self.silence * (1 << doublings);
+                if let Ok(outcome) = timeout(limit, self.for_large.put(&path, put())).await {
+                    return outcome;
+                }
+            }
+            self.for_large.put(&path, put()).await
+        })
+        .map(drop)
     }
 
     pub fn get(&self, name: &str) -> Result<Bytes> {
@@ -339,7 +354,7 @@ fn explain(error: Error) -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -373,36 +388,61 @@ mod tests {
         access.open_with(silence).unwrap()
     }
 
-    /// A store whose objects have `steps` bytes. It sends one a step, and takes as long to accept an upload. It answers once.
-    fn slow_store(steps: u32, step: Duration, silence: Duration) -> Bucket {
+    /// A store that gives `answer` the number of each request, once it has read that, on a thread of its own.
+    fn slow_store(silence: Duration, answer: fn(usize, TcpStream)) -> Bucket {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         std::thread::spawn(move || {
-            let mut stream = listener.accept().unwrap().0;
-            let mut reader = BufReader::new(stream.try_clone().unwrap());
-            let lines = reader.by_ref().lines().map(Result::unwrap);
-            let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
-            let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
-            let length = length.map_or(0, |it| it.parse().unwrap());
-            reader.read_exact(&mut vec![0; length]).unwrap();
-            let (before, bytes) = if length > 0 { (steps, 0) } else { (0, steps) };
-            std::thread::sleep(step * before);
-            _ = write!(stream, "HTTP/1.1 200 X\r\nETag: 1\r\nContent-Length: {bytes}\r\n\r\n");
-            for _ in 0..bytes {
-                std::thread::sleep(step);
-                _ = stream.write_all(b"x");
+            for (count, stream) in listener.incoming().map(Result::unwrap).enumerate() {
+                let mut reader = BufReader::new(&stream);
+                let lines = reader.by_ref().lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
+                _ = reader.read_exact(&mut vec![0; length.map_or(0, |it| it.parse().unwrap())]);
+                std::thread::spawn(move || answer(count, stream));
             }
         });
         bucket_at(&endpoint, silence)
     }
 
+    fn begin_reply(mut stream: &TcpStream, bytes: usize) {
+        _ = write!(stream, "HTTP/1.1 200 X\r\nETag: 1\r\nContent-Length: {bytes}\r\n\r\n");
+    }
+
+    fn large() -> Bytes {
+        vec![0; SMALL_BYTES + 1].into()
+    }
+
     #[test]
-    fn a_transfer_may_outlast_the_silence_that_is_allowed() {
-        let slow = || slow_store(40, Duration::from_millis(100), Duration::from_secs(3));
-        std::thread::scope(|scope| {
-            scope.spawn(|| assert_eq!(slow().get("part").unwrap().len(), 40));
-            scope.spawn(|| slow().put("part", vec![0; SMALL_BYTES + 1].into()).unwrap());
+    fn a_download_may_outlast_the_silence_that_is_allowed() {
+        let bucket = slow_store(Duration::from_secs(3), |_, mut stream| {
+            begin_reply(&stream, 100);
+            for _ in 0..100 {
+                std::thread::sleep(Duration::from_millis(100));
+                _ = stream.write_all(b"x");
+            }
         });
+        assert_eq!(bucket.get("part").unwrap().len(), 100);
+    }
+
+    #[test]
+    fn so_may_a_large_upload() {
+        let bucket = slow_store(Duration::from_millis(500), |_, stream| {
+            std::thread::sleep(Duration::from_millis(1200));
+            begin_reply(&stream, 0);
+        });
+        bucket.put("part", large()).unwrap();
+    }
+
+    #[test]
+    fn one_that_is_never_answered_is_soon_begun_again() {
+        let (silence, began) = (Duration::from_secs(2), Instant::now());
+        let bucket = slow_store(silence, |count, mut stream| match count {
+            0 => _ = stream.read(&mut [0]),
+            _ => begin_reply(&stream, 0),
+        });
+        bucket.put("part", large()).unwrap();
+        assert!(began.elapsed() < silence * LARGE_UPLOAD);
     }
 
     #[test]
@@ -411,7 +451,7 @@ mod tests {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let bucket = bucket_at(&endpoint, Duration::from_millis(10));
         assert!(bucket.get("part").is_err());
-        assert!(bucket.put("part", vec![0; SMALL_BYTES + 1].into()).is_err());
+        assert!(bucket.put("part", large()).is_err());
     }
 
     #[test]

@@ -379,6 +379,16 @@ fn a_store_that_is_emptied_between_two_uploads_gets_a_snapshot() {
 }
 
 #[test]
+fn so_does_one_that_was_emptied_between_a_snapshots_parts_and_its_manifest() {
+    let mut script = start(|plan| plan.backup.every = millis(3_600_000));
+    script.wait(5000);
+    script.archive().store.objects().retain(|name, _| !name.contains("/part_"));
+    assert!(script.archive().catalog().spans().is_empty());
+    script.wait(35_000);
+    assert!(!script.archive().catalog().spans().is_empty());
+}
+
+#[test]
 fn the_judge_notices_a_point_that_is_lost() {
     let mut script = start(|_| {});
     work(&mut script, 8);
