@@ -19,6 +19,6 @@ So the rate never fell, and only a noisy second gave a base. That was also the l
 
 **Tests.** The scene now runs under all 16 jitters. `slow_syncs_are_a_base_though_the_rate_never_falls`.
 
-The last two rows also had [a longer wait of sent writes](overload-leaves-accepted-writes-unknown.md), which is gone.
+The last two rows also had [a longer wait of sent writes](overload-leaves-accepted-writes-unknown.md), which is gone. Without it, the slowest region gets 86.
 
 **Cost.** None was seen. Noise still gives narrow links a false base now and then, which lengthens their queue for a second or two.
