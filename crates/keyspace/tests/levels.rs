@@ -11,11 +11,12 @@ use waybill_keyspace as keyspace;
 use crate::generate::Generator;
 
 /// For each released level, its commands with their options. These files never change.
-const RELEASED: [(Level, &str); 3] = [
+const RELEASED: [(Level, &str); 4] = [
     (Level::FIRST, include_str!("syntax/level-1.txt")),
     (Level::SECOND, include_str!("syntax/level-2.txt")),
     // It brought no command or option.
     (Level::THIRD, include_str!("syntax/level-2.txt")),
+    (Level::FOURTH, include_str!("syntax/level-4.txt")),
 ];
 
 fn options_at(command: &Command, level: Level) -> BTreeSet<&str> {
