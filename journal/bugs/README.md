@@ -483,3 +483,26 @@ Each file says what is fixed, and what is not.
 - [Two more rehearsals reached the real archive](two-more-rehearsals-reached-the-archive.md)
 - [`undo-restore` missed the shards that had been added or removed](undo-missed-added-and-removed-shards.md)
 - [A write passed a flush, which then got `UNKNOWN` with no fault](write-passed-a-flush.md)
+- [`waybill check` failed a write that the nearest rule allows](check-failed-a-pair-under-nearest.md)
+- [A shard that was drained and then restored hid the gap in its history](drained-and-restored-shard-hid-its-gap.md)
+- [An emptied store looked healthy, and had nothing to restore](emptied-store-looked-healthy.md)
+- [Pops that found nothing starve the pushes in their sockets](empty-pops-starve-pushes-in-their-sockets.md)
+- [An export amid a move had old values, and exited with 0](export-was-stale-amid-a-move.md)
+- [The fifth voter refused the restore of one shard](fifth-voter-refused-a-shards-restore.md)
+- [An idle node that reached nobody passed `/ready/reads`](idle-node-that-reached-nobody-was-ready.md)
+- [A killed worker of RQ took its job with it](killed-rq-worker-took-its-job-along.md)
+- [Jobs in `MULTI` among plain ones took their own commits](mixed-transactions-took-a-commit-each.md)
+- [The memory of a slow commit refused a pop in an idle shard](old-slow-commit-refused-a-pop.md)
+- [Plain overload leaves accepted writes `UNKNOWN`](overload-leaves-accepted-writes-unknown.md)
+- [A quorum read told too short a TTL](quorum-reads-told-a-short-ttl.md)
+- [`rebalance` blamed `limits.max_memory` when the disks were the limit](rebalance-blamed-memory-for-disks.md)
+- [A restore left every seat with a machine that was gone](restore-left-gone-machines-in-their-seats.md)
+- [A clock that was found on slow answers lengthened all lives](slow-answers-lengthened-lives.md)
+- [A slow link to the store failed a restore](slow-store-failed-a-restore.md)
+- [Slow syncs were found only by chance](slow-syncs-were-found-only-by-chance.md)
+- [Two needless refusals of stale reads](stale-reads-are-refused-in-a-cut.md)
+- [A replica that needed a checkpoint kept its gateways, whose writes got `UNKNOWN`](stranded-replica-took-writes.md)
+- [The libraries on streams timed out under a hold](stream-libraries-timed-out-under-a-hold.md)
+- [Three requests were too costly at every try](too-costly-at-every-try.md)
+- [An undo after most seats had changed hands stopped the shard](undo-after-seats-changed-stopped-the-shard.md)
+- [Workers behind HAProxy went on waiting at a dead node](workers-waited-at-a-dead-node-behind-the-proxy.md)
