@@ -1,4 +1,5 @@
-//! The folders, a backup and the archive of a cluster of release 0.2.0 (`1ab4c37c`, level 2), and of 0.2.1 (`404e9df3`, level 3).
+//! The folders, a backup and the archive of a cluster of release 0.2.0 (`1ab4c37c`, level 2), of 0.2.1 (`404e9df3`, level 3),
+//! and of 0.3.0 (level 4).
 //!
 //! With `WAYBILL_RELEASED` naming the last release's program, the ignored test makes its files afresh.
 
@@ -10,6 +11,7 @@ use super::*;
 
 const SECOND: Shape = Shape { name: "level-2", level: 2, regions: 4, shards: 2, port: 19_700 };
 const THIRD: Shape = Shape { name: "level-3", level: 3, port: 19_730, ..SECOND };
+const FOURTH: Shape = Shape { name: "level-4", level: 4, port: 19_760, ..SECOND };
 
 /// Longer than the files will be kept.
 const YEARS_IN_MILLIS: u64 = 30 * 365 * 86_400_000;
@@ -43,7 +45,10 @@ pub fn await_archive(site: &Site, program: &str) -> String {
     })
 }
 
-fn assert_has_what_was_filled(client: &mut Client) {
+fn assert_has_what_was_filled(client: &mut Client, shape: Shape) {
+    if shape.level >= 4 {
+        fourth_level::assert_has_what_was_filled(client);
+    }
     let one = |reply| Reply::Array(vec![reply]);
     for (command, expected) in [
         ("FCALL eight 0", Reply::Integer(8)),
@@ -60,16 +65,21 @@ fn assert_has_what_was_filled(client: &mut Client) {
 
 fn upgrade(site: &mut Site) {
     let told = told(site);
+    if site.shape.level >= 4 {
+        fourth_level::assert_has_an_overlay(site);
+    }
     site.start(WAYBILL, &site.nodes());
     let client = &mut site.client(0);
     assert_has_everything(client, &told);
-    assert_has_what_was_filled(client);
+    assert_has_what_was_filled(client, site.shape);
     finish_the_move(client);
     let says = |words: &str| {
         let status = site.command(WAYBILL, "status").output().unwrap().stdout;
         String::from_utf8_lossy(&status).contains(words).then_some(())
     };
-    eventually("status to ask for the last step", || says("await `waybill upgrade --finish`"));
+    if !node::Level(site.shape.level).reaches(node::Level::OF_THIS_BUILD) {
+        eventually("status to ask for the last step", || says("await `waybill upgrade --finish`"));
+    }
     eventually("the upgrade to finish", || {
         site.command(WAYBILL, "upgrade --finish").output().unwrap().status.success().then_some(())
     });
@@ -88,7 +98,7 @@ fn restore_backup_and_archive(shape: Shape) {
         let site = &mut unpack(Shape { port: lab::local::free_ports(2).unwrap(), ..shape });
         let archive = format!("archive --at {}", told(site).archived.unwrap());
         restore_from(site, if is_archive { &archive } else { "backup" });
-        assert_has_what_was_filled(&mut site.client(0));
+        assert_has_what_was_filled(&mut site.client(0), shape);
     }
 }
 
@@ -103,6 +113,11 @@ fn the_folders_of_level_3_lose_nothing_and_their_archive_goes_on() {
 }
 
 #[test]
+fn the_folders_of_level_4_lose_nothing_and_their_archive_goes_on() {
+    upgrade(&mut unpack(FOURTH));
+}
+
+#[test]
 fn the_backup_and_the_archive_of_level_2_restore() {
     restore_backup_and_archive(SECOND);
 }
@@ -110,6 +125,11 @@ fn the_backup_and_the_archive_of_level_2_restore() {
 #[test]
 fn the_backup_and_the_archive_of_level_3_restore() {
     restore_backup_and_archive(THIRD);
+}
+
+#[test]
+fn the_backup_and_the_archive_of_level_4_restore() {
+    restore_backup_and_archive(FOURTH);
 }
 
 /// Amid an upgrade each host restores with the program that it has. A founding is known by its time.
@@ -127,7 +147,7 @@ fn a_backup_is_restored_to_the_founding_that_its_release_makes_of_it() {
 #[test]
 #[ignore = "needs the released program"]
 fn fresh_folders_lose_nothing() {
-    let site = &mut Site::new(THIRD);
+    let site = &mut Site::new(FOURTH);
     make::run_and_kill(site, &env::var("WAYBILL_RELEASED").unwrap(), 600);
     if env::var_os("KEEP_ARCHIVES").is_some() {
         tar(site, "--numeric-owner -czf", &["data", "backup", "archive", "told.json"]);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::rig::succeeds;
 use super::site::Site;
-use super::{EXPIRY, UPLOAD_BYTES, later_levels, pipelined, today, unclaimed};
+use super::{EXPIRY, UPLOAD_BYTES, fourth_level, later_levels, pipelined, today, unclaimed};
 use crate::common::{call, eventually, text};
 
 /// What the released program told its clients.
@@ -27,6 +27,9 @@ pub struct Told {
     pub pushed: BTreeSet<String>,
     pub popped: BTreeSet<String>,
     pub uploads: usize,
+    /// How many bookings were answered, after the backup. Earlier levels than 4 make none.
+    #[serde(default)]
+    pub booked: usize,
     /// A date at which the archive has all that the backup has.
     pub archived: Option<String>,
 }
@@ -42,6 +45,10 @@ pub fn run_and_kill(site: &mut Site, released: &str, keys: usize) {
     site.start(released, &site.nodes());
     let client = &mut site.client(0);
     let mut told = fill(site, keys);
+    let is_fourth = site.shape.level >= 4;
+    if is_fourth {
+        fourth_level::fill(client);
+    }
     if site.shape.level >= 2 {
         later_levels::fill(client);
         told.archived = Some(later_levels::await_archive(site, released));
@@ -59,7 +66,13 @@ pub fn run_and_kill(site: &mut Site, released: &str, keys: usize) {
             scope.spawn(move || waiter.call(&["BLPOP", "idle", "0"]));
         }
         scope.spawn(|| upload(client, &told));
-        let is_enough = |told: &Told| told.pushed.len() >= 600 && told.uploads >= 10;
+        if is_fourth {
+            let (told, clients) = (&told, [0, 3].map(|node| site.client(node)));
+            scope.spawn(move || fourth_level::book(clients, told));
+        }
+        let is_enough = |told: &Told| {
+            told.pushed.len() >= 600 && told.uploads >= 10 && (told.booked >= 10 || !is_fourth)
+        };
         eventually("enough load", || is_enough(&told.lock().unwrap()).then_some(()));
         // The last region goes on appending envelopes, which it alone has and cannot apply.
         let (majority, rest) = site.majority_and_rest();
