@@ -54,6 +54,7 @@ These were dealt with.
 | 74100187 | [The memory of a slow commit refused a pop](bugs/old-slow-commit-refused-a-pop.md) |
 | 74100083 | [Writes waited for a flush in a cluster of one shard](bugs/write-passed-a-flush.md#in-a-cluster-of-one-shard) |
 | 74500032 | `425a3519` gave a write that had been sent more time for each commit of an overloaded shard, so its `UNKNOWN` came after 2.4 s. That wait has been taken back. The seed was not replayed since |
+| 74500072 | Probably the same. Its shard committed earlier batches 1.1 s after the write had left, and no `UNKNOWN` had come when its gateway stalled 0.6 s later |
 
 These are open.
 
@@ -68,8 +69,7 @@ These are open.
 | 74500033 | Lives ended 17 s early. All wall clocks were set 20 s ahead while the shard had no majority of working disks, and it then lost power. [The promises assume that away](../docs/promises.md#assumptions). The judge goes by the clocks that replicas have read, and not by those that they have saved | None |
 | 74000249 | An `UNKNOWN` came 66 ms late, on a connection that had just been stalled. Its time began 165 ms after it was sent, and we did not find why | None |
 | 74400057 | After all nodes had restarted, a write was answered 2.6 s after the lanes had opened. Nodes had only 8 KiB for commands. Not traced | None |
-| 74500072 | An `UNKNOWN` came after 3.9 s. Not traced. It looks like 74500032 | None |
-| 74500078 | A command for cache keys in several shards got `TRYAGAIN` for held keys. Not traced | None |
+| 74500078 | With no fault, a `DEL` of cache keys in several shards got `TRYAGAIN` for held keys after 1.15 s. It had been sent in three attempts, and a hand-over fell among them. Not traced further | None |
 
 An earlier sweep of about 140 seeds on `90fc345c` had four failures. They were replayed there. All four pass on `904fae48`, where they take other courses.
 
