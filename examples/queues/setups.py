@@ -29,6 +29,14 @@ ROUND_SECONDS = 0.2
 LINGER = 10
 # Overshoots the limit by more than the workers' pops can free.
 FILL = "return redis.call('RPUSH', KEYS[1], string.rep('x', 4e6))"
+OVERFILL = "#!lua flags=allow-oom\nreturn redis.call('RPUSH', KEYS[1], string.rep('x', ARGV[1]))"
+# Sizes and counts. Above the hard limit, only small requests get room.
+OVERFILL_BATCHES = [(4_000_000, 1), (3800, 500), (10, 500)]
+DUE_JOBS = 12
+# Huey's delayed tasks reach the schedule by way of a worker. This stands for it.
+SCHEDULE_ALL = """
+for _ = 1, redis.call('LLEN', KEYS[1]) do redis.call('ZADD', KEYS[2], 0, redis.call('RPOP', KEYS[1])) end
+"""
 
 
 class Trial:
@@ -107,6 +115,25 @@ class Trial:
         for name in self.fleet.addresses:
             os.killpg(self.fleet.processes["work", name].pid, number)
 
+    def fill(self) -> None:
+        """Another key takes all the room."""
+        while not ask(self.fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
+            self.fleet.check_alive()
+
+    def overfill(self) -> None:
+        """Another key takes even the room beyond the hard limit."""
+        host, port = self.nodes[0]["client"].split(":")
+        with socket.create_connection((host, int(port)), PATIENCE) as client, client.makefile("rb") as replies:
+            client.sendall(f"SELECT {self.fleet.database}\r\n".encode())
+            replies.readline()
+            for size, count in OVERFILL_BATCHES:
+                batch = f"EVAL {json.dumps(OVERFILL)} 1 filler {size}\r\n".encode() * count
+                last = b""
+                while b"OOM" not in last:
+                    self.fleet.check_alive()
+                    client.sendall(batch)
+                    *_, last = (replies.readline() for _ in range(count))
+
     def fill_shard(self, must_drain: bool = True) -> None:
         """The workers wake to a backlog, and one starts, while another key has all the room. Most must go on."""
         fleet = self.fleet
@@ -116,8 +143,7 @@ class Trial:
         for kind in KINDS * 4:
             fleet.submit(kind)
         fleet.wait_for_producers()
-        while not ask(fleet, "EVAL", FILL, "1", "filler").startswith(b"OOM"):
-            fleet.check_alive()
+        self.fill()
         self.signal_workers(signal.SIGCONT)
         fleet.start("work", "newcomer", fleet.addresses[NEAR])
         if not must_drain:
@@ -224,8 +250,20 @@ def dramatiq(trial: Trial) -> None:
 
 
 def celery(trial: Trial) -> None:
-    """The shard is full. Then, behind a balancer, each node in turn hangs and is killed."""
+    """The shard is full, and then has no room even to block. Behind a balancer, each node hangs and is killed."""
+    fleet = trial.fleet
     trial.fill_shard()
+    trial.start_workers()
+    trial.judge()
+    trial.overfill()
+    time.sleep(FULL_SECONDS)
+    fleet.check_alive()
+    ask(fleet, "DEL", "filler")
+    time.sleep(CALM_SECONDS)
+    trial.wait_until_all_work()
+    trial.judge()
+    for name in fleet.addresses:
+        fleet.kill("work", name)
     with trial.balancer() as address:
         trial.start_workers(address)
         for node in trial.nodes * 2:
@@ -237,6 +275,34 @@ def celery(trial: Trial) -> None:
         trial.judge(requeued="celery")
 
 
+def move_due_jobs(trial: Trial) -> None:
+    """A scheduler moves jobs in a full shard. No write gets `OOM`, which would put them in doubt."""
+    fleet = trial.fleet
+    fleet.variables["NO_RESULTS"] = "1"
+    trial.start_workers()
+    fleet.wait_for_workers()
+    trial.signal_workers(signal.SIGSTOP)
+    # Their pops time out, and then the jobs fall due.
+    time.sleep(CALM_SECONDS)
+    for _ in range(DUE_JOBS):
+        fleet.submit("delayed")
+    fleet.wait_for_producers()
+    time.sleep(CALM_SECONDS)
+    if fleet.name == "huey":
+        ask(fleet, "EVAL", SCHEDULE_ALL, "2", "huey.redis.example", "huey.schedule.example")
+    trial.fill()
+    trial.signal_workers(signal.SIGCONT)
+    trial.judge()
+    if b"schedule" in (listed := ask(fleet, "WB.UNCLAIMED")):
+        raise Failure(f"{fleet.name}: every job has run, but the ledger has {listed.split()}")
+    ask(fleet, "DEL", "filler")
+    for name in fleet.addresses:
+        fleet.kill("work", name)
+    del fleet.variables["NO_RESULTS"]
+    time.sleep(CALM_SECONDS)
+    trial.fill_shard()
+
+
 def asynq(trial: Trial) -> None:
     """Its delayed and retried tasks wait for room."""
     trial.fill_shard(must_drain=False)
@@ -244,7 +310,7 @@ def asynq(trial: Trial) -> None:
 
 def drill(fleets: list[Fleet], waybill: str, cluster: Path) -> None:
     trials: dict[str, Callable[[Trial], None]] = {it.__name__: it for it in [rq, dramatiq, celery, asynq]}
-    trials |= dict.fromkeys(["huey", "sidekiq", "bullmq"], Trial.fill_shard)
+    trials |= {"huey": move_due_jobs, "sidekiq": move_due_jobs, "bullmq": Trial.fill_shard}
     if others := [it.name for it in fleets if it.name not in trials]:
         raise Failure(f"these have no such trial: {others}")
     for fleet in fleets:

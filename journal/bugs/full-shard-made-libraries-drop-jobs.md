@@ -36,15 +36,39 @@ Backlogs of their own, of about 500 to 700 jobs of 50 kB, were drained by Huey, 
 
 **Cost.** A refused write takes a second try. Jobs that a running job queues use the same room. Dramatiq's producers wait where they got `OOM`. The file for Sidekiq changes its Redis client, and that for the others changes two methods of redis-py.
 
+## The third fix
+
+The same test found four more faults.
+
+| Fault | Fix | Since then |
+|---|---|---|
+| Each push of Huey's scheduler waited 250 ms for its `OOM`. So a clean stop of the node left 238 of 400 due tasks unrun, and in the ledger | The scheduler's first try is the script | All 400 run, and none is listed |
+| Sidekiq's due jobs ran, and were also listed as in doubt, since any write that their node refuses [may have been their push](../follow-ups.md). That filled the ledger, and stopped the schedule at 250 of 400 | The same, also for its heartbeat | All 400 run, and 8 to 10 are listed. So are 4 or 5 pops, for the workers' own first `OOM` |
+| RQ's watched transactions are always scripts. For a user who may run none, each job ran three times and failed | The worker does not start, and gives the node's `NOPERM`. Scripts only after an `OOM` would have put that failure off until the shard is full | No job is taken |
+| An idle Celery worker exited beyond the hard limit, where a pop that would block gets `OOM` | That counts as an empty reply | It waits |
+
+We first only wrote by script for a minute after an `OOM`, as workers still do. That left 60 to 99 of Sidekiq's jobs listed, since its heartbeat was refused every 5 s.
+
+`unique_pushes` does not screen a script, and Sidekiq's client re-sends. So its scheduler's push goes under `WB.ONCE`, with the command's digest for an id. Huey's client does not re-send.
+Sidekiq's file asks at its start whether it may do that, so it still works on Redis and for a user without scripts.
+
+That also let us repeat the push until it is answered. In one run of the tester's, a retried job never ran, and the log shows a push of the scheduler's that lost its connection as a stopping node ended.
+That run's cluster was gone, so we could not match the two, or see whether its ledger had the job. With the node killed between the pop and the push, the former file left a job unrun and in the ledger. This one runs it.
+
+The ledger and `waybill lost` follow a push in a script. With room they list nothing. `waybill lost` names the job of a Sidekiq that dies before its push, and both list the tasks of a Huey whose node is killed.
+
+**Test.** `scripts/queues setups` has Huey and Sidekiq move due jobs in a full shard, none of which may be listed, and leaves Celery's workers no room to block. Each failed before its fix.
+The trial's cluster has no users, so RQ's refusal was checked only by the finder's script. The repeated push was checked only by hand.
+
+**Cost.** Each job that Sidekiq's scheduler moves takes the memory of a `WB.ONCE` id. A Sidekiq server that holds a due job does not stop until its node is back.
+
 ## What is left
 
-The same test found that the due jobs which Sidekiq and Huey now move on a full shard are also listed as in doubt. Any write that their node refuses meanwhile [may have been their push](../follow-ups.md). Enough of them fill the ledger,
-which stops the schedule until they are dropped. Nothing is lost.
-Each refusal also took 250 ms, so a clean stop of the node left 238 of Huey's 400 due tasks unrun, and in the ledger. After an `OOM` the set-ups now write by script for a minute. All 400 then ran, and 99 of Sidekiq's 400 jobs were listed, where its schedule had stopped at 250.
-None of these was built:
+Any other `OOM` at the scheduler's node still lists the due jobs of that moment: a producer's, a worker's first in each minute, or that of a result of Huey's. With results, all of Huey's 400 tasks ran and were listed.
+Enough such entries fill the ledger, which stops the schedule until they are dropped. Nothing is lost. None of these was built:
 
 | Option | Why not |
 |---|---|
-| The scheduler's first try is always a script | A producer's `OOM` or a heartbeat's raises the same doubt |
+| A worker's first try is always a script | Its pushes would escape `unique_pushes` on a shard with room, and results would use up the room for draining |
 | One script moves the job | It would skip Sidekiq's middleware, and Huey's dating of `expires` |
 | An `OOM` raises only a weak doubt | A scheduler without the set-up does drop those jobs. The full ledger is what stops it, and lists them all |

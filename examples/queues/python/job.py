@@ -17,6 +17,7 @@ PATIENT_URL = URL.partition("?")[0] + "?socket_timeout=700"
 FOLDER = Path(os.environ["JOB_FOLDER"])
 # Turns on features that write before a job runs, for the trial of a full shard.
 WRITES_FIRST = "WRITES_FIRST" in os.environ
+STORES_RESULTS = "NO_RESULTS" not in os.environ
 DELAY_SECONDS = 2
 PRODUCER_THREADS = 25
 

@@ -1,5 +1,6 @@
 """A transport and a task class under which a Celery worker neither loses nor repeats a task when a node fails."""
 
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, cached_property, partial
@@ -17,6 +18,8 @@ from patient import ALLOW_OOM, insist, is_full, persist
 
 # A second copy of a task comes back within `visibility_timeout`, or when an operator requeues it.
 CLAIM_SECONDS = 24 * 3600
+# The pause after a pop that had no room to block. It also holds up the worker's acknowledgements.
+REFUSED_POP_SECONDS = 0.25
 
 
 class QoS(stock.QoS):  # type: ignore[misc]
@@ -49,8 +52,24 @@ def send(write: Callable[[], None]) -> None:
         write()
 
 
+def read_reply(parse_response: Any, connection: Any, command: str, **options: Any) -> Any:
+    """Beyond the hard limit a pop that would block gets `OOM`. It has found no task, but Celery's own exits."""
+    try:
+        return parse_response(connection, command, **options)
+    except redis.OutOfMemoryError:
+        if command != "BRPOP":
+            raise
+        time.sleep(REFUSED_POP_SECONDS)
+        return None
+
+
 class Channel(stock.Channel):  # type: ignore[misc]
     QoS = QoS
+
+    def _create_client(self, *args: Any, **options: Any) -> Any:
+        client = super()._create_client(*args, **options)
+        client.parse_response = partial(read_reply, client.parse_response)
+        return client
 
     @cached_property
     def _refresh_binding(self) -> Any:

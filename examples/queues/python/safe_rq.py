@@ -128,6 +128,8 @@ class SafeWorker(rq.Worker):  # type: ignore[misc]
     """Stops only between jobs. RQ's own counts as idle for three writes after its pop, and then exits at once."""
 
     def __init__(self, *args: Any, connection: Any, **options: Any) -> None:
+        # A user without `scripts = true` gets `NOPERM` here. Later that would fail jobs that have run.
+        connection.eval(ALLOW_OOM + "return 1", 0)
         super().__init__(*args, connection=OnceRedis(connection_pool=connection.connection_pool), **options)
         self.queue_class: type = type("Queue", (MovingQueue, self.queue_class), {})
 

@@ -5,7 +5,7 @@ from contextlib import nullcontext
 import job
 from safe_huey import SafeHuey
 
-huey = SafeHuey("example", url=job.PATIENT_URL)
+huey = SafeHuey("example", url=job.PATIENT_URL, results=job.STORES_RESULTS)
 
 
 @huey.task(retries=1, retry_delay=1)
