@@ -48,6 +48,7 @@ mod seeing;
 mod serve;
 mod sick_nodes;
 mod sockets;
+mod stale_reads;
 mod straggler;
 mod streams;
 mod teams;
