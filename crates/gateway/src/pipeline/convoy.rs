@@ -284,8 +284,9 @@ fn survey(members: &[Member], stop: u64, is_mixed: bool, weights: &BTreeMap<u32,
     let mut survey = Survey { stop, ..Survey::default() };
     let transactions = members.iter().filter(|it| it.is_transaction()).count();
     let guests = members.iter().filter(|it| decider_of(it, members).is_some()).count();
-    // Transactions alone overlap as they are.
-    if guests + TRANSACTION_JOBS * transactions < JOBS_MIN || transactions == members.len() {
+    // Whole jobs overlap as they are, whether or not each spans shards.
+    let are_whole = members.iter().all(|it| it.plan.hands_out());
+    if guests + TRANSACTION_JOBS * transactions < JOBS_MIN || are_whole && guests == 0 {
         return survey;
     }
     let mut uses = uses_of(members, is_mixed);
