@@ -8,4 +8,4 @@ By the code, `OpenRead::choose` prefers far links to a near replica that says it
 **After `TIME`.** A script that has read `TIME` [holds only at that instant](time-of-reading-scripts-went-backward.md), so that becomes its connection's floor. The shards of a cut-off region stop at different times, and one that stopped sooner then refuses even a `GET` of an old key.
 This is new since 0.2.1, where such scripts could see time go backward instead. A second floor, for scripts alone, would spare the other reads.
 
-**No test shows either.** Both were seen on real processes. Two scenes of the simulator with the same steps showed neither under 16 jitters, and we have not traced why. So the causes above come from reading the code.
+**Tests.** Both show on real processes, in `stale_reads`. Two scenes of the simulator with the same steps showed neither under 16 jitters, and we have not traced why. So the causes above come from reading the code.
