@@ -67,3 +67,38 @@ waybill local up --dir DIR --shards 1 --detach        # or 3; with --packets and
 waybill bench --nodes DIR/nodes.json hot-queue --duration 6 --closed        # or --rate 25000
 redis-benchmark -p 7000 -c 1 GET k
 ```
+
+## The last fixes of 0.3
+
+`87791613` and `0de8c477` ran in turn on a 32-core virtual machine, three times each, with the commands of [the performance page](../docs/performance.md). No judge found a wrong answer.
+Times are the worst region's, in ms. Brackets have the cores that the host withheld. It starved the second run of `0de8c477`, and the start of the third of `87791613`.
+
+| Three runs, in order | `87791613` | `0de8c477` |
+|---|---|---|
+| `job`: p50 | 320, 321, 406 | 326, 425, 321 |
+| Its p99 | 361 (0.01), 355 (0.03), 541 (13) | 460 (0.4), 588 (14), 335 (0.06) |
+| Its pickups' p99 | 191, 191, 278 | 231, 311, 169 |
+| Its nodes' cores | 11.6, 11.8, 11.2 | 12.4, 10.7, 11.8 |
+| `heal`: held writes that failed | 5,956, 0, 0 | 0, 0, 0 |
+| Its slowest pop elsewhere | 291, 308, 353 | 475, 436, 326 |
+
+The job's p50 is as before. Its p99 varies more between runs than between the builds, so three runs cannot tell them apart. We did not trace the 460.
+No job or pop failed beside a heal. `71fc9354`, which lies between the two, had refused up to 142,000 held writes in two of six other runs, on a noisy host.
+That did not come again, and the older build fails some too, but three clean runs do not show that it is gone. The slowest pop was slower in two pairs of three.
+
+Only `0de8c477` ran the other loads. The last column has what the page said before, of earlier builds on other hosts.
+
+| | First run | Second | Third | Earlier |
+|---|---|---|---|---|
+| `job-multi`: p50; p99 | 337; 479 (2.0) | 531; 750 (16) | 344; 510 (1.3) | 329; 364 to 384 |
+| `job-nearest`: p50; p99 | 222; 245 (0.2) | 346; 441 (14) | 243; 364 (0.4) | 226; 257 to 340 |
+| `job-closed`: jobs a second | 15,822 (0.1) | 14,496 (7.9) | 15,502 (0.5) | 14,000 to 15,400 |
+| `job-tens`: jobs a second | 60,730 (0.04) | 30,874 (12) | 60,556 (0.4) | 63,900 to 64,200 |
+| `closed`: pops a second; p99 | 37,048; 161 (0) | 34,539; 196 (3.8) | 36,915; 164 (0.01) | 36,300; 163, or 212 |
+| The same with three shards | 37,344; 164 (0.01) | 34,290; 187 (6.9) | 37,242; 163 (0.01) | 37,300; 168 |
+| `peak`: p99 | 764 (0.05) | 191 (1.4) | 177 (0.02) | 176, or 553 |
+| `mixed-direct`: reads' p50; p99; writes' p99 | 1.19; 3.82; 171 (0.4) | 13; 152; 275 (11) | 1.15; 3.79; 171 (0.3) | 1.5; 6.1; 173 |
+| `mixed`: likewise | 1.52; 5.44; 241 (0.4) | 19; 163; 344 (12) | 1.22; 4.35; 238 (0.2) | 2.9; 26; 246 |
+
+The second `job-tens` had 15,906 pushes refused and 5,450 unknown, and 30 bookings and 14 pickups refused. The first `peak` had a sync of 110 ms.
+**`job-multi` is slower than it was, and `job-tens` does 5% less.** The host withheld cores in every run of the first, but no older build ran beside either, so the fixes may be the cause.
