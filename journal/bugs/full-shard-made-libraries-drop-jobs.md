@@ -52,7 +52,7 @@ We first only wrote by script for a minute after an `OOM`, as workers still do. 
 `unique_pushes` does not screen a script, and Sidekiq's client re-sends. So its scheduler's push goes under `WB.ONCE`, with the command's digest for an id. Huey's client does not re-send.
 Sidekiq's file asks at its start whether it may do that, so it still works on Redis and for a user without scripts.
 
-That also let us repeat the push until it is answered. In one run of the tester's, a retried job never ran, and the log shows a push of the scheduler's that lost its connection as a stopping node ended.
+That also let us repeat the push until it is answered. In one run of an independent test, a retried job never ran, and the log shows a push of the scheduler's that lost its connection as a stopping node ended.
 That run's cluster was gone, so we could not match the two, or see whether its ledger had the job. With the node killed between the pop and the push, the former file left a job unrun and in the ledger. This one runs it.
 
 The ledger and `waybill lost` follow a push in a script. With room they list nothing. `waybill lost` names the job of a Sidekiq that dies before its push, and both list the tasks of a Huey whose node is killed.
