@@ -304,9 +304,9 @@ A pause of all nodes for a second is enough to put timely pops in doubt, also on
 | `ledger-facts`, 632, and 19 in `tls` at the lower load | Delivered jobs were listed as in doubt. Most of those shown were a scheduler's, around faults. [A node now follows a scheduler's writes from any address](../CHANGELOG.md#fixed), which would do that, but they are not traced |
 | `deadline`, 1 in `bookings` | A booking at held keys got `TRYAGAIN` after 2.9 s. Turns there may take 10 s |
 
-## Seed 52309, for release 0.3.0
+## Seed 52309, for the first candidate of release 0.3.0
 
-All 66 profiles ran on a release build of the final code, two and then seven at a time. They made 25.0 million requests under 430 faults. The first 13 ran beside the test suite, at a load of 43 to 258, and the others at 8 to 64.
+All 66 profiles ran on a release build, two and then seven at a time. They made 25.0 million requests under 430 faults. The first 13 ran beside the test suite, at a load of 43 to 258, and the others at 8 to 64.
 No acknowledged write was lost, no job was popped or booked twice, and no node crashed. The breaches of seed 41077 that we had put down to starvation did not recur: `fence`, `pubsub`, `recovers`, `owners`, and `late-reply` outside `frozen`.
 
 | Breach | Profiles | Evidence |
@@ -317,6 +317,17 @@ No acknowledged write was lost, no job was popped or booked twice, and no node c
 | `deadline`, 3 | `crashes`, `links`, `moves` | An endless script took 2.5 to 2.8 s to be refused, at a load of over 120 |
 | `healed`, 23 and 702 | `moves`, `frozen` | A pipeline's write failed behind an earlier one, over a second after a heal. 0.2.1 had that in `frozen` too |
 | `linearizable`, `serial`, `session`, `causal`, `registers`, `cache`, `cache-ended`, `late-reply`, `ended` | `frozen`, `ageing` | Each example that we read was beside a region that was frozen whole, or a freeze of all. That is the stated assumption, and 0.2.1 had the same. We did not go through them all |
+
+## Seed 83117, for release 0.3.0
+
+Only 23 of the 66 profiles ran on `fb48e98d`, four at a time, beside the test suite and at a load of up to 150. They made 8.7 million requests under 173 faults.
+No acknowledged write was lost, no job was popped or booked twice, and no answer was wrong. 14 profiles held whole. We read the first examples of each breach, and traced none to its end.
+
+| Breach | Profiles | Evidence |
+|---|---|---|
+| `healed`, 4,632 | `crashes`, `moves`, `double`, `full` | Most were a pipeline's writes that failed behind an earlier one, over a second after a heal. `crashes` had 3,371, and none under seed 52309. The load may be why, but we did not run it again on a quiet machine |
+| `ledger-facts`, 350 | `crashes`, `moves`, `disks`, `double`, `full`, `polite` | Delivered jobs were listed as in doubt: a scheduler's around faults, and GLIDE's as its node stopped. Both are known issues |
+| `deadline`, 141 | `crossings`, `bookings-moved` and six others | 127 were in `crossings`, at held keys. Those shown of the six others were endless scripts, which took up to 3.4 s to fail |
 
 ## What the audit's page said of release 0.2.1
 

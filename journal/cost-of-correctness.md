@@ -102,3 +102,13 @@ Only `0de8c477` ran the other loads. The last column has what the page said befo
 
 The second `job-tens` had 15,906 pushes refused and 5,450 unknown, and 30 bookings and 14 pickups refused. The first `peak` had a sync of 110 ms.
 **`job-multi` is slower than it was, and `job-tens` does 5% less.** The host withheld cores in every run of the first, but no older build ran beside either, so the fixes may be the cause.
+
+So `87791613` and `fb48e98d`, which is the release's code, ran in turn again. That host withheld at most 0.05 cores. Neither job is slower. `job-tens` did not run again.
+
+| Four runs, in order | `87791613` | `fb48e98d` |
+|---|---|---|
+| `job`: p50 | 317, 321, 321, 318 | 318, 317, 319, 319 |
+| Its p99 | 329, 360, 386, 352 | 331, 355, 353, 335 |
+| Its pickups' p99 | 166, 196, 198, 193 | 167, 193, 189, 168 |
+| `job-multi`: p50 | 325, 314, 326, 322 | 324, 321, 325, 325 |
+| Its p99 | 364, 373, 422, 344 | 365, 342, 375, 347 |

@@ -53,7 +53,7 @@ These were dealt with.
 | 74100135 | [A replica that needed a checkpoint kept its gateways](bugs/stranded-replica-took-writes.md) |
 | 74100187 | [The memory of a slow commit refused a pop](bugs/old-slow-commit-refused-a-pop.md) |
 | 74100083 | [Writes waited for a flush in a cluster of one shard](bugs/write-passed-a-flush.md#in-a-cluster-of-one-shard) |
-| 74500032 | `425a3519` gave a write that had been sent more time for each commit of an overloaded shard, so its `UNKNOWN` came after 2.4 s. That wait has been taken back. The seed was not replayed since |
+| 74500032 | `425a3519` gave a write that had been sent more time for each commit of an overloaded shard, so its `UNKNOWN` came after 2.4 s. That wait has been taken back |
 | 74500072 | Probably the same. Its shard committed earlier batches 1.1 s after the write had left, and no `UNKNOWN` had come when its gateway stalled 0.6 s later |
 
 These are open.
@@ -70,6 +70,14 @@ These are open.
 | 74000249 | An `UNKNOWN` came 66 ms late, on a connection that had just been stalled. Its time began 165 ms after it was sent, and we did not find why | None |
 | 74400057 | After all nodes had restarted, a write was answered 2.6 s after the lanes had opened. Nodes had only 8 KiB for commands. Not traced | None |
 | 74500078 | With no fault, a `DEL` of cache keys in several shards got `TRYAGAIN` for held keys after 1.15 s. It had been sent in three attempts, and a hand-over fell among them. Not traced further | None |
+
+On the release's code, `fb48e98d`, 74500032 and 74500072 pass. Only 62 new seeds ran there, from 74600000, and three failed. None of those is traced, or has a test.
+
+| Seed | What happened |
+|---|---|
+| 74600020 | With no fault, a node stopped in its turn while another replica of its shard was not serving. It also fails on `904fae48` |
+| 74600030 | A `TRYAGAIN` came 0.5 ms after its 1.5 s, as in 74100255 |
+| 74600064 | Lives were put off by 1 ms. It also fails on `904fae48` |
 
 An earlier sweep of about 140 seeds on `90fc345c` had four failures. They were replayed there. All four pass on `904fae48`, where they take other courses.
 

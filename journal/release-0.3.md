@@ -2,6 +2,20 @@
 
 **Decision.** The release runs beside 0.2.1 and no earlier one, and opens the stored data of all. Backups and `init` stay in `node`, and `State` stays whole.
 
+## On the final code
+
+That is `fb48e98d`. Only documents have changed since. The other sections are of the first candidate, before the search for bugs.
+
+| Check | Result |
+|---|---|
+| A record of clients' requests, by an independent test, under power cuts, wrong clocks, overload and moves | 1.6 million requests, 35 faults and 2.7 million checks, with no breach. One check of subscribers in a cut-off region only reports where slots move, since it had seen a missed message that may be the stated disconnect |
+| A loaded cluster of `404e9df3` rolled to it, back, and on to level 4, with its backups and archives | All held |
+| The audit | [23 of 66 profiles](audit-runs.md#seed-83117-for-release-030), with no loss or wrong answer. Late and needless errors are not traced |
+| Default seeds | [62, of which three failed](known-bugs.md). Another 1,091 ran on the builds just before. The goal was 2,000 |
+| Folders, a backup and an archive of level 4 | In `disks::upgrade`, and the level is frozen |
+| 478 scripts of earlier bugs | They ran on `904fae48`, and not again. None showed a loss that the manual does not state. Five have the libraries' former set-ups, of which four pass with today's, and Lettuce's was not ported. Five others pass only with a corrected set-up |
+| The Debian package, the tarball and `cargo install --git` | Each booked 50 of 50 jobs, also on `904fae48` |
+
 ## Upgrades and stored data
 
 | Check | Result |
@@ -49,4 +63,4 @@ The new loops are compaction, disk capacity, the links' slack, reading gateways,
 | `frozen_region_hides_a_clients_own_write` | A whole region is frozen with both its clocks, which is [a stated assumption](../docs/promises.md#assumptions). 0.2.1 does the same |
 | `outages_count_once` | Keys outlived an outage by its whole length, which looked like a regression. But 0.2.1 does the same. The script fakes the outage by stepping only the wall clocks, and the kernel's clock shows that no time has passed. With all clocks moved, its eight outages are right to 0.2 s |
 
-14 more, for re-sends, three small wrong answers and what a first fix once broke, passed on `aa54a0fc`. [The audit](audit-runs.md#seed-52309-for-release-030) ran whole on the final code.
+14 more, for re-sends, three small wrong answers and what a first fix once broke, passed on `aa54a0fc`. [The audit](audit-runs.md#seed-52309-for-the-first-candidate-of-release-030) ran whole on that candidate.
