@@ -325,7 +325,7 @@ No acknowledged write was lost, no job was popped or booked twice, and no answer
 
 | Breach | Profiles | Evidence |
 |---|---|---|
-| `healed`, 4,632 | `crashes`, `moves`, `double`, `full` | Most were a pipeline's writes that failed behind an earlier one, over a second after a heal. `crashes` had 3,371, and none under seed 52309. The load may be why, but we did not run it again on a quiet machine |
+| `healed`, 4,632 | `crashes`, `moves`, `double`, `full` | Most were a pipeline's writes that failed behind an earlier one, over a second after a heal. `crashes` had 3,371, and none under seed 52309. On a quiet machine it had 913, and `904fae48` had 1,204, so neither the load nor the last fixes are the cause. Each refusal shown took 250 ms. So a client that keeps writing probably keeps its slot's failure alive |
 | `ledger-facts`, 350 | `crashes`, `moves`, `disks`, `double`, `full`, `polite` | Delivered jobs were listed as in doubt: a scheduler's around faults, and GLIDE's as its node stopped. Both are known issues |
 | `deadline`, 141 | `crossings`, `bookings-moved` and six others | 127 were in `crossings`, at held keys. Those shown of the six others were endless scripts, which took up to 3.4 s to fail |
 
